@@ -1,0 +1,1 @@
+"""Shared, certified reference banks with exact nearest-neighbor scoring."""

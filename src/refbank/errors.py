@@ -1,0 +1,50 @@
+"""Errors that refbank raises. Each class has a stable `code` and an HTTP status."""
+
+
+class RefbankError(Exception):
+    """Base class of every refbank error."""
+
+    code = "internal"
+    http_status = 500
+
+
+class InvalidInputError(RefbankError, ValueError):
+    """The input is malformed or exceeds a limit. Nothing was stored."""
+
+    code = "invalid_input"
+    http_status = 400
+
+
+class AuthenticationError(RefbankError):
+    """The credential is missing, invalid, revoked or not permitted to make this call."""
+
+    code = "authentication"
+    http_status = 401
+
+
+class NotFoundError(RefbankError):
+    """The part type, version or contribution does not exist."""
+
+    code = "not_found"
+    http_status = 404
+
+
+class ConflictError(RefbankError):
+    """The name or identity already exists with different content."""
+
+    code = "conflict"
+    http_status = 409
+
+
+class UnavailableError(RefbankError):
+    """The call could not complete now. It may have taken effect, and a retry is safe."""
+
+    code = "unavailable"
+    http_status = 503
+
+
+class OverloadedError(UnavailableError):
+    """A bounded queue or the merge backlog is full. Retry after a delay."""
+
+    code = "overloaded"
+    http_status = 429

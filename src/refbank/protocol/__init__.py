@@ -1,0 +1,1 @@
+"""Messages, manifests and validation shared by the client and the server."""

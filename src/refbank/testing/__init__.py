@@ -1,0 +1,1 @@
+"""Local clusters, synthetic workloads and the history checker."""

@@ -1,0 +1,66 @@
+"""The one place that validates feature arrays and converts them to float32 rows."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.errors import InvalidInputError
+
+Vectors = NDArray[np.float32]
+VectorIds = NDArray[np.int64]
+Distances = NDArray[np.float64]
+
+MAX_DIMENSION = 4096
+# Keeps every squared distance finite in float32: 4096 * (2e16)**2 < 3.4e38.
+MAX_MAGNITUDE = 1e16
+
+
+def reshape_to_rows(
+    array: ArrayLike, dimension: int | None = None, *, name: str = "vectors"
+) -> NDArray[Any]:
+    """Check the dtype and shape of `array` and return it with shape (row_count, dimension)."""
+    try:
+        values = np.asarray(array)
+    except (ValueError, TypeError, RuntimeError) as error:
+        raise InvalidInputError(f"{name} is not a numeric array: {error}") from error
+    if values.dtype.kind not in "fiu":
+        raise InvalidInputError(f"{name} has dtype {values.dtype}; expected real numbers")
+    if values.ndim < 2 or (dimension is not None and values.shape[-1] != dimension):
+        raise InvalidInputError(
+            f"{name} has shape {values.shape}; expected (row_count, {dimension or 'dimension'}) "
+            "or more axes with the feature dimension last"
+        )
+    if not 1 <= values.shape[-1] <= MAX_DIMENSION:
+        raise InvalidInputError(
+            f"{name} has dimension {values.shape[-1]}; expected 1 to {MAX_DIMENSION}"
+        )
+    return values.reshape(-1, values.shape[-1])
+
+
+def convert_to_rows(
+    array: ArrayLike,
+    dimension: int | None = None,
+    *,
+    name: str = "vectors",
+    allow_empty: bool = False,
+) -> Vectors:
+    """Return `array` as finite, C-contiguous, native float32 rows; copy only if necessary.
+
+    The last axis is the feature dimension; all other axes are flattened in row-major order.
+    """
+    values = reshape_to_rows(array, dimension, name=name)
+    if len(values) == 0 and not allow_empty:
+        raise InvalidInputError(f"{name} is empty; expected at least one row")
+    with np.errstate(over="ignore"):
+        rows: Vectors = np.require(values, np.float32, ["C_CONTIGUOUS", "ALIGNED", "ENSUREARRAY"])
+    # NaN propagates through min and max and fails both comparisons.
+    if len(rows) and not (rows.min() >= -MAX_MAGNITUDE and rows.max() <= MAX_MAGNITUDE):
+        row, column = divmod(int(np.argmin(np.abs(rows) <= MAX_MAGNITUDE)), rows.shape[1])
+        raise InvalidInputError(
+            f"{name} has the value {values[row, column]} at row {row}, column {column}; expected "
+            f"finite values (no NaN or infinity) of magnitude at most {MAX_MAGNITUDE:g}"
+        )
+    return rows

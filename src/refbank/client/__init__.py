@@ -1,0 +1,1 @@
+"""Client, AsyncClient and Station. This package never imports the server."""

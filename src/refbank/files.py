@@ -1,0 +1,58 @@
+"""Atomic, durable file writes, readable by the owner alone."""
+
+from __future__ import annotations
+
+import os
+import tempfile
+from pathlib import Path
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
+class AtomicFile:
+    """A temporary file in `directory` that `commit` publishes and `discard` removes."""
+
+    SUFFIX = ".partial"
+
+    def __init__(self, directory: Path) -> None:
+        descriptor, name = tempfile.mkstemp(dir=directory, suffix=self.SUFFIX)
+        self._path = Path(name)
+        self._file = os.fdopen(descriptor, "wb", buffering=0)
+
+    def write(self, data: bytes | memoryview) -> None:
+        remaining = memoryview(data)
+        while remaining:
+            remaining = remaining[self._file.write(remaining) :]
+
+    def commit(self, path: Path) -> None:
+        os.fsync(self._file.fileno())
+        self._path.replace(path)
+        sync_directory(path.parent)
+
+    def discard(self) -> None:
+        """Release the file. After `commit`, the published file stays."""
+        self._file.close()
+        self._path.unlink(missing_ok=True)
+
+
+def write_file_atomically(path: Path, data: bytes) -> None:
+    file = AtomicFile(path.parent)
+    try:
+        file.write(data)
+        file.commit(path)
+    finally:
+        file.discard()

@@ -1,0 +1,35 @@
+"""Reading TOML configuration files, and the client's configuration."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from refbank.errors import InvalidInputError
+
+T = TypeVar("T")
+
+
+class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    endpoints: tuple[str, ...]
+    token: str
+    ca_certificate: Path | None = None
+    site: str | None = None
+
+    def __repr__(self) -> str:
+        return f"ClientConfig(endpoints={self.endpoints!r}, site={self.site!r})"
+
+
+def read_config_file(path: Path, config_type: type[T]) -> T:
+    """Parse the UTF-8 TOML file at `path`, resolving relative paths against its directory."""
+
+    def resolve_path(_: type, value: Any) -> Path:
+        return path.absolute().parent / Path(value).expanduser()
+
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+        return msgspec.toml.decode(text, type=config_type, dec_hook=resolve_path)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read the configuration file {path}: {error}") from error

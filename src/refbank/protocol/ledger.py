@@ -1,0 +1,70 @@
+"""Ledger records: contributions and retractions. Times are Unix seconds."""
+
+from __future__ import annotations
+
+import msgspec
+
+LEDGER_FORMAT_VERSION = 1
+
+
+class Receipt(msgspec.Struct, frozen=True, kw_only=True):
+    """Proof of acknowledgement. Every resend of a contribution returns an equal receipt."""
+
+    contribution_id: str
+    part_type: str
+    station_id: str
+    sequence: int
+    digest: str  # BLAKE3 of the little-endian float32 rows
+    row_count: int
+    acknowledged_at: float
+
+
+class Contribution(msgspec.Struct, frozen=True, kw_only=True, tag="contribution"):
+    """An acknowledged contribution, as the ledger tail stores it."""
+
+    receipt: Receipt
+    blob: str
+    residual_radius: float
+
+
+class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):
+    contribution_id: str
+    retracted_by: str
+    reason: str
+    retracted_at: float
+
+
+class Novelty(msgspec.Struct, frozen=True, kw_only=True):
+    """Distances from a contribution's vectors to the bank that it was merged into."""
+
+    median_distance: float
+    max_distance: float
+    uncovered_fraction: float  # share of the vectors beyond that bank's coverage radius
+
+
+class LedgerEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """A merged contribution. Its row i has the vector ID `first_vector_id + i`."""
+
+    contribution: Contribution
+    first_vector_id: int
+    novelty: Novelty | None = None  # None if the bank was empty
+
+
+class LedgerChunk(msgspec.Struct, frozen=True, kw_only=True):
+    """What one version adds to the ledger; stored as JSON."""
+
+    format_version: int
+    entries: tuple[LedgerEntry, ...]
+    retractions: tuple[Retraction, ...]
+
+
+class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """The answer to a ledger query."""
+
+    receipt: Receipt
+    residual_radius: float
+    version: int | None = None  # first version that lists it; None while unpublished
+    first_vector_id: int | None = None
+    novelty: Novelty | None = None
+    retraction: Retraction | None = None
+    retracted_version: int | None = None  # first version without its vectors

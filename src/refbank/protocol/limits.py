@@ -1,0 +1,33 @@
+"""Stated limits, and validation of names."""
+
+import re
+
+from refbank.errors import InvalidInputError
+
+MAX_CONTRIBUTION_BYTES = 256 * 2**20
+MAX_SCORE_BYTES = 64 * 2**20
+MAX_JSON_BYTES = 2**20
+MAX_CAPACITY = 50_000_000
+MAX_SHARD_COUNT = 256
+MAX_SEQUENCE = 2**63 - 1
+MAX_TEXT_LENGTH = 1000
+PAGE_SIZE = 10_000
+
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
+
+
+def validate_name(value: object, parameter: str) -> str:
+    """Return `value` if it is safe as one segment of a path, URL or metadata key."""
+    if not isinstance(value, str) or not _NAME_PATTERN.fullmatch(value):
+        raise InvalidInputError(
+            f"{parameter}={value!r:.80} is not a valid name; expected 1 to 64 ASCII letters, "
+            "digits, '.', '_' or '-', starting with a letter or digit"
+        )
+    return value
+
+
+def validate_digest(value: str, parameter: str = "digest") -> str:
+    if not _DIGEST_PATTERN.fullmatch(value):
+        raise InvalidInputError(f"{parameter}={value!r:.80}; expected 64 lowercase hex digits")
+    return value

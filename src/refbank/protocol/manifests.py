@@ -1,0 +1,90 @@
+"""The manifest: the immutable description and certificate of one bank version."""
+
+from __future__ import annotations
+
+import msgspec
+from blake3 import blake3
+
+from refbank.errors import InvalidInputError
+
+MANIFEST_FORMAT_VERSION = 1
+
+
+class ShardLayout(msgspec.Struct, frozen=True, kw_only=True):
+    """One shard: an indexed base segment and the deltas to apply to it, oldest first."""
+
+    base: str
+    deltas: tuple[str, ...] = ()
+    row_count: int
+    base_row_count: int
+    changed_row_count: int = 0  # rows added or removed by all deltas
+
+    def list_blobs(self) -> list[str]:
+        return [self.base, *self.deltas]
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One version of a bank. Blob fields hold BLAKE3 digests; times are Unix seconds."""
+
+    format_version: int
+    part_type: str
+    version: int
+    previous_digest: str | None
+    created_at: float
+    dimension: int
+    capacity: int
+    row_count: int
+    rows_digest: str  # BLAKE3 of the ascending little-endian int64 vector IDs of the rows
+    contribution_count: int  # all versions so far, retracted contributions included
+    vector_count: int  # likewise; also the next unused vector ID
+
+    # The certificate.
+    coverage_radius: float
+    separation: float | None  # None with fewer than 2 rows
+    epsilon: float
+    certified_factor: float
+    level_radii: tuple[float, ...]  # radius of each merge tree level, lowest level first
+    filter_threshold: float  # stations withhold patches within it; 0 until the bank is full
+    residual_radius: float  # bound on the distance from a withheld patch to acknowledged input
+    raw_patch_factor: float | None  # certified factor over raw patches; None if unbounded
+
+    # Blobs that are kept permanently.
+    ledger: str  # a LedgerChunk: what this version adds to the ledger
+    row_changes: str  # vector IDs added and removed since the previous version
+
+    # Blobs that are recomputable, and kept only for retained versions.
+    router: str
+    shards: tuple[ShardLayout, ...]
+    checkpoint: tuple[str, ...]  # coverage state: a snapshot, then change sets
+
+    digest: str = ""  # of the encoded manifest, which omits this field
+
+    def list_recomputable_blobs(self) -> list[str]:
+        segments = [digest for shard in self.shards for digest in shard.list_blobs()]
+        return [self.router, *segments, *self.checkpoint]
+
+    def list_blobs(self) -> list[str]:
+        return [self.digest, self.ledger, self.row_changes, *self.list_recomputable_blobs()]
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int
+
+
+def check_format_version(found: int, expected: int, description: str) -> None:
+    if found != expected:
+        raise InvalidInputError(
+            f"{description} has format_version={found}; this release reads only {expected}"
+        )
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    return msgspec.json.encode(msgspec.structs.replace(manifest, digest=""))
+
+
+def decode_manifest(encoded: bytes) -> Manifest:
+    """Return the manifest in `encoded`, with its `digest` computed from those bytes."""
+    header = msgspec.json.decode(encoded, type=_FormatHeader)
+    check_format_version(header.format_version, MANIFEST_FORMAT_VERSION, "the manifest")
+    manifest = msgspec.json.decode(encoded, type=Manifest)
+    return msgspec.structs.replace(manifest, digest=blake3(encoded).hexdigest())

@@ -1,0 +1,139 @@
+"""JSON messages of the public API. Times are Unix seconds."""
+
+from __future__ import annotations
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from refbank.protocol.limits import MAX_CAPACITY, MAX_SHARD_COUNT, MAX_TEXT_LENGTH
+from refbank.vectors import MAX_DIMENSION
+
+Text = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
+ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
+Role = Literal["admin", "station", "reader", "node"]
+
+DEFAULT_CAPACITY = 2_000_000
+DEFAULT_EPSILON = 0.01
+
+
+class PartTypeRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    dimension: Annotated[int, Meta(ge=1, le=MAX_DIMENSION)]
+    capacity: Annotated[int, Meta(ge=1, le=MAX_CAPACITY)] = DEFAULT_CAPACITY
+    extractor_id: Text | None = None
+    # The upper limit keeps the certified factor 2 (1 + epsilon) below 2.05.
+    epsilon: Annotated[float, Meta(ge=0.001, le=0.024)] = DEFAULT_EPSILON
+    shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] | None = None
+
+
+class PartTypeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The settings of a part type that can change. They never affect a score."""
+
+    replica_count: ReplicaCount = 2  # least number of replicas of each shard at each site
+    max_shards_per_node: Annotated[int, Meta(ge=1)] | None = None  # None: as many as fit
+    sites: tuple[Text, ...] = ()  # plants that hold it, besides the storage nodes' sites
+    pinned_versions: tuple[Annotated[int, Meta(ge=1)], ...] = ()
+
+
+class PartType(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    dimension: int
+    capacity: int
+    extractor_id: str | None
+    epsilon: float
+    shard_count: int
+    group: str  # storage group
+    settings: PartTypeSettings = PartTypeSettings()
+
+
+class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A node, as the membership list records it."""
+
+    node_id: str
+    url: str
+    group: str | None = "main"  # storage group; None for a node without the storage role
+    voting: bool = True
+    scoring: bool = True
+    site: str = "main"
+    etcd_client_url: str | None = None  # voting nodes of an etcd cluster only
+    etcd_peer_url: str | None = None
+
+
+class Replica(msgspec.Struct, frozen=True, kw_only=True):
+    url: str
+    site: str
+    shards: tuple[int, ...]
+
+
+class Route(msgspec.Struct, frozen=True, kw_only=True):
+    """Where the shards of a part type are loaded. A hint: every replica confirms the digest."""
+
+    part_type: PartType
+    version: int
+    digest: str
+    replicas: tuple[Replica, ...]
+
+
+class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    reason: Text
+
+
+class CredentialRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    role: Literal["admin", "station", "reader"]
+    subject: str  # the station ID, or a person's or program's name
+
+
+class Credential(msgspec.Struct, frozen=True, kw_only=True):
+    credential_id: str
+    role: Role
+    subject: str
+    revoked: bool = False
+
+
+class IssuedCredential(msgspec.Struct, frozen=True, kw_only=True):
+    credential: Credential
+    token: str  # returned once; the cluster does not store it
+
+    def __repr__(self) -> str:
+        return f"IssuedCredential({self.credential!r})"
+
+
+class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    member: Member
+    live: bool
+    admitted: bool  # caught up; its stored data counts toward majorities
+    loaded_shards: dict[str, tuple[int, ...]]  # by part type
+    cpu_seconds: float  # of the node and its child processes since the start
+    resident_bytes: int
+
+
+class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    part_type: PartType
+    version: int  # 0 before the first version
+    row_count: int
+    coverage_radius: float | None
+    published_at: float | None
+    pending_count: int | None  # acknowledged but unpublished; None without a quorum
+    oldest_pending_at: float | None
+    live_replica_count: int  # of the least replicated shard
+    parts_per_second: float
+    latency_p99_seconds: float | None  # recent, at the slowest replica
+
+
+class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
+    has_quorum: bool
+    nodes: tuple[NodeStatus, ...]
+    part_types: tuple[PartTypeStatus, ...]
+
+
+class StationStatus(msgspec.Struct, frozen=True, kw_only=True):
+    station_id: str
+    contribution_count: int
+    last_sequence: int
+    last_acknowledged_at: float
+
+
+class ErrorResponse(msgspec.Struct, frozen=True, kw_only=True):
+    code: str
+    message: str

@@ -1,0 +1,142 @@
+"""One authenticated HTTP request to one node, with typed errors and no retries."""
+
+from __future__ import annotations
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp.abc import AbstractStreamWriter
+
+from refbank import errors
+from refbank.protocol.messages import ErrorResponse
+
+T = TypeVar("T")
+Chunks = Sequence[bytes | memoryview]
+Query = Mapping[str, str | int | float | None]
+
+CONNECT_TIMEOUT_SECONDS = 3.0
+_ERROR_TYPES = {
+    error_type.code: error_type
+    for error_type in (
+        errors.InvalidInputError,
+        errors.AuthenticationError,
+        errors.NotFoundError,
+        errors.ConflictError,
+        errors.OverloadedError,
+    )
+}
+
+
+class NodeUnreachableError(errors.UnavailableError):
+    """The node did not answer, as opposed to answering with a refusal."""
+
+
+class _ChunkPayload(aiohttp.Payload):
+    """A request body of known length that is written without joining its chunks."""
+
+    _autoclose = True
+
+    def __init__(self, chunks: Chunks) -> None:
+        super().__init__(chunks, content_type="application/octet-stream")
+        self._size = sum(map(len, chunks))
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        for chunk in self._value:
+            await writer.write(chunk)
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return b"".join(self._value).decode(encoding, errors)
+
+
+async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
+    if response.status < 300:
+        return
+    try:
+        error = msgspec.json.decode(await response.read(), type=ErrorResponse)
+    except msgspec.DecodeError:
+        raise NodeUnreachableError(f"{url} answered HTTP {response.status}") from None
+    raise _ERROR_TYPES.get(error.code, errors.UnavailableError)(error.message)
+
+
+class Transport:
+    """A connection pool. Use it from one event loop, and `close` it there."""
+
+    def __init__(self, token: str, ca_certificate: Path | str | None = None) -> None:
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._ssl: ssl.SSLContext | bool = (
+            ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
+        )
+        self._session: aiohttp.ClientSession | None = None
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl, keepalive_timeout=60),
+                headers=self._headers,
+                cookie_jar=aiohttp.DummyCookieJar(),
+                skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+                read_bufsize=2**20,
+            )
+        return self._session
+
+    @asynccontextmanager
+    async def open_response(
+        self,
+        url: str,
+        method: str,
+        path: str,
+        *,
+        timeout_seconds: float,
+        query: Query | None = None,
+        message: Any = None,
+        chunks: Chunks | None = None,
+        idle_timeout_seconds: float | None = None,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Send `message` as JSON or `chunks` as a binary body; yield the successful response."""
+        body = _ChunkPayload(chunks) if chunks is not None else None
+        timeout = aiohttp.ClientTimeout(
+            connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
+        )
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._get_session().request(
+                    method,
+                    url + path,
+                    params={k: v for k, v in (query or {}).items() if v is not None},
+                    data=body if message is None else msgspec.json.encode(message),
+                    timeout=timeout,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                await _raise_for_status(url, response)
+                yield response
+        except aiohttp.ClientConnectorCertificateError as error:
+            raise NodeUnreachableError(
+                f"the TLS certificate of {url} is not trusted; check ca_certificate: {error}"
+            ) from error
+        except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
+            cause = str(error) or type(error).__name__
+            raise NodeUnreachableError(f"{url} did not answer: {cause}") from error
+
+    async def request_bytes(self, url: str, method: str, path: str, **options: Any) -> bytes:
+        """Return the response body. `options` are those of `open_response`."""
+        async with self.open_response(url, method, path, **options) as response:
+            return await response.read()
+
+    async def request_json(
+        self, url: str, method: str, path: str, response_type: type[T], **options: Any
+    ) -> T:
+        body = await self.request_bytes(url, method, path, **options)
+        return msgspec.json.decode(body, type=response_type)
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None

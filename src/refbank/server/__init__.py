@@ -1,0 +1,1 @@
+"""The node: ingest, merging, publishing, scoring, membership and HTTP."""

@@ -1,0 +1,59 @@
+"""The node's configuration file."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.config_files import read_config_file
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import Member
+
+# `refbank cluster init` writes this empty file into each data directory. It is the only thing
+# that permits a node to create a new metadata cluster, and the node removes it once it has joined.
+BOOTSTRAP_MARKER_NAME = "bootstrap"
+
+PositiveInt = Annotated[int, Meta(ge=1)]
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Relative paths in the file are relative to the file's directory."""
+
+    node_id: str
+    members: tuple[Member, ...]  # this node and the voting nodes at least; metadata supersedes it
+    data_directory: Path
+    secret_file: Path  # the cluster secret, which signs all tokens
+    # etcd always requires these for mutual TLS; HTTP uses them if this node's URL is https.
+    ca_certificate: Path
+    certificate: Path
+    private_key: Path
+    listen_host: str = "127.0.0.1"  # the ports are those in this node's member URLs
+    metadata: Literal["sqlite", "etcd"] = "sqlite"
+    sqlite_file: Path | None = None
+    etcd_program: str = "etcd"
+    scoring_thread_count: PositiveInt | None = None  # default: one for each available core
+    merge_thread_count: PositiveInt | None = None  # likewise, at the lowest priority
+    shard_memory_bytes: PositiveInt | None = None  # default: half of the machine's memory
+
+    def __post_init__(self) -> None:
+        for member in self.members:
+            validate_name(member.node_id, "node_id")
+        if all(member.node_id != self.node_id for member in self.members):
+            raise InvalidInputError(f"members has no entry for node_id={self.node_id!r}")
+        if self.metadata == "sqlite" and self.sqlite_file is None:
+            raise InvalidInputError('metadata="sqlite" requires sqlite_file')
+
+    @property
+    def member(self) -> Member:
+        return next(member for member in self.members if member.node_id == self.node_id)
+
+    def read_secret(self) -> str:
+        return self.secret_file.read_text().strip()
+
+
+def read_node_config(path: Path) -> NodeConfig:
+    return read_config_file(path, NodeConfig)

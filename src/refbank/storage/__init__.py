@@ -1,0 +1,1 @@
+"""Durable blobs and the metadata stores."""

@@ -1,0 +1,46 @@
+"""The narrow interface that the etcd and SQLite metadata stores implement."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+
+@dataclass(frozen=True)
+class Record:
+    value: bytes
+    revision: int  # of the transaction that last wrote the key
+
+
+@dataclass(frozen=True)
+class TransactionResult:
+    succeeded: bool
+    revision: int  # of the store, after the transaction
+    records: dict[str, Record]
+
+
+class MetadataStore(Protocol):
+    async def transact(
+        self,
+        *,
+        conditions: Mapping[str, int | bytes] | None = None,
+        puts: Mapping[str, bytes] | None = None,
+        deletes: Sequence[str] = (),
+        reads: Sequence[str] = (),
+    ) -> TransactionResult:
+        """Run one linearizable, durable transaction of at most 100 operations.
+
+        A condition maps a key to its expected revision (0: absent) or its expected value. If all
+        hold, `puts` and `deletes`, which must not overlap, are applied. `reads` are returned in
+        both cases, and reflect the writes. In `deletes` and `reads`, a key that ends in "/" is a
+        prefix. Without writes, this is an authoritative read.
+
+        Raises UnavailableError within a few seconds if there is no quorum; the transaction may
+        then still commit, now or later. A transaction with writes is never sent twice.
+        """
+
+    async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
+        """Return a committed but possibly stale snapshot of `keys`, cheaply, with its revision."""
+
+    async def close(self) -> None: ...

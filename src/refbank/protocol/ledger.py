@@ -2,9 +2,23 @@
 
 from __future__ import annotations
 
+from typing import Annotated
+
 import msgspec
+from msgspec import Meta
+
+from refbank.protocol.limits import MAX_SEQUENCE
 
 LEDGER_FORMAT_VERSION = 1
+
+
+class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The query parameters of an upload."""
+
+    station_id: str
+    sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+    residual_radius: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
+    extractor_id: str | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ MAX_SHARD_COUNT = 256
 MAX_SEQUENCE = 2**63 - 1
 MAX_TEXT_LENGTH = 1000
 PAGE_SIZE = 10_000
+DOWNLOAD_PAGE_BYTES = 16 * 2**20
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")

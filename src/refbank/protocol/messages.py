@@ -63,6 +63,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 class Replica(msgspec.Struct, frozen=True, kw_only=True):
     url: str
     site: str
+    version: int
     shards: tuple[int, ...]
 
 

@@ -97,11 +97,12 @@ class Transport:
         message: Any = None,
         chunks: Chunks | None = None,
         idle_timeout_seconds: float | None = None,
+        headers: Mapping[str, str] | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Send `message` as JSON or `chunks` as a binary body; yield the successful response."""
         body = _ChunkPayload(chunks) if chunks is not None else None
         timeout = aiohttp.ClientTimeout(
-            connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
+            total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
         try:
             async with (
@@ -111,6 +112,7 @@ class Transport:
                     url + path,
                     params={k: v for k, v in (query or {}).items() if v is not None},
                     data=body if message is None else msgspec.json.encode(message),
+                    headers=headers,
                     timeout=timeout,
                     allow_redirects=False,
                 ) as response,

@@ -1,0 +1,146 @@
+"""Retries, hedged requests, and what a client has learned about each node."""
+
+from __future__ import annotations
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from typing import Any, TypeVar
+
+from refbank.errors import OverloadedError, UnavailableError
+from refbank.protocol.transport import NodeUnreachableError
+
+T = TypeVar("T")
+
+_UNREACHABLE_PENALTY_SECONDS = 10.0
+_REFUSAL_PENALTY_SECONDS = 0.5
+_UTILIZATION_LIFETIME_SECONDS = 5.0
+_RETRY_INTERVAL_SECONDS = 0.25
+
+
+class NodeHealth:
+    """Orders nodes: responsive before penalized, and the less utilized more often first."""
+
+    def __init__(self) -> None:
+        self._penalty_ends: dict[str, float] = {}
+        self._utilizations: dict[str, tuple[float, float]] = {}
+
+    def record_failure(self, url: str, *, unreachable: bool) -> None:
+        duration = _UNREACHABLE_PENALTY_SECONDS if unreachable else _REFUSAL_PENALTY_SECONDS
+        self._penalty_ends[url] = time.monotonic() + duration
+
+    def record_success(self, url: str) -> None:
+        self._penalty_ends.pop(url, None)
+
+    def record_utilization(self, url: str, utilization: float) -> None:
+        self._utilizations[url] = (utilization, time.monotonic())
+
+    def is_unreachable(self, url: str) -> bool:
+        return self._penalty_ends.get(url, 0.0) > time.monotonic() + _REFUSAL_PENALTY_SECONDS
+
+    def sort_urls(self, urls: Iterable[str]) -> list[str]:
+        now = time.monotonic()
+
+        def compute_key(url: str) -> tuple[float, float]:
+            utilization, measured_at = self._utilizations.get(url, (0.0, 0.0))
+            if now - measured_at > _UTILIZATION_LIFETIME_SECONDS:
+                utilization = 0.3
+            weight = max(1.0 - utilization, 0.1) ** 3
+            return max(self._penalty_ends.get(url, 0.0), now), random.expovariate(weight)
+
+        return sorted(urls, key=compute_key)
+
+
+def _select_error(errors: Sequence[UnavailableError]) -> UnavailableError:
+    """Prefer a node's stated reason to a connection failure, and the latest of equals."""
+    return max(
+        reversed(errors),
+        key=lambda error: (
+            isinstance(error, OverloadedError),
+            not isinstance(error, NodeUnreachableError),
+        ),
+    )
+
+
+def _discard_result(task: asyncio.Task[Any]) -> None:
+    if not task.cancelled():
+        task.exception()
+
+
+async def race_nodes(
+    health: NodeHealth,
+    list_urls: Callable[[], Sequence[str]],
+    attempt: Callable[[str], Coroutine[Any, Any, T]],
+    wait_until_late: Callable[[str], Coroutine[Any, Any, None]],
+) -> T:
+    """Return the first answer of `attempt`, which must be idempotent, from any node.
+
+    The next node of `list_urls()` is tried when an attempt is unavailable, or in parallel when
+    `wait_until_late` returns. Raises once every node has failed.
+    """
+    running: dict[asyncio.Task[T], str] = {}
+    failures: dict[str, UnavailableError] = {}
+    late_urls: set[str] = set()
+    timer: asyncio.Task[None] | None = None
+    try:
+        while True:
+            urls = list_urls()
+            url = next((u for u in urls if u not in failures and u not in running.values()), None)
+            if url is not None:
+                running[asyncio.create_task(attempt(url))] = url
+                timer = asyncio.create_task(wait_until_late(url))
+            elif set(urls).isdisjoint(running.values()):
+                raise _select_error([NodeUnreachableError("no node answered"), *failures.values()])
+            else:
+                timer = asyncio.create_task(asyncio.sleep(_RETRY_INTERVAL_SECONDS))
+            done, _ = await asyncio.wait([*running, timer], return_when=asyncio.FIRST_COMPLETED)
+            timer.cancel()
+            if timer in done and url is not None:
+                late_urls.add(url)
+            elif timer in done:
+                failures.clear()  # A silent node must not keep the others from being retried.
+            for task in [task for task in running if task.done()]:
+                finished_url = running.pop(task)
+                try:
+                    result = task.result()
+                except UnavailableError as error:
+                    failures[finished_url] = error
+                    unreachable = isinstance(error, NodeUnreachableError)
+                    health.record_failure(finished_url, unreachable=unreachable)
+                    continue
+                health.record_success(finished_url)
+                for late_url in late_urls.intersection(running.values()):
+                    health.record_failure(late_url, unreachable=True)
+                return result
+    finally:
+        for remaining in (*running, timer):
+            if remaining is not None:
+                remaining.cancel()
+                remaining.add_done_callback(_discard_result)
+
+
+async def retry_until_timeout(
+    operation: Callable[[], Awaitable[T]],
+    timeout_seconds: float,
+    overload_timeout_seconds: float = float("inf"),
+) -> T:
+    """Repeat `operation` with backoff while it is unavailable."""
+    started_at, delay_seconds = time.monotonic(), 0.02
+    last_error = UnavailableError("no node answered")
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            while True:
+                try:
+                    return await operation()
+                except OverloadedError as error:
+                    if time.monotonic() - started_at >= overload_timeout_seconds:
+                        raise
+                    last_error, delay_seconds = error, max(delay_seconds, 0.2)
+                except UnavailableError as error:
+                    last_error = error
+                await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
+                delay_seconds = min(2 * delay_seconds, 1.0)
+    except TimeoutError:
+        error_type = OverloadedError if type(last_error) is OverloadedError else UnavailableError
+        raise error_type(f"{last_error} (timeout_seconds={timeout_seconds:g})") from None

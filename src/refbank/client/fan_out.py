@@ -1,0 +1,197 @@
+"""Sends one score request to every shard of one version. Clients and gateways both use it."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Awaitable, Iterable
+from typing import Protocol, TypeVar
+
+import msgspec
+import numpy as np
+
+from refbank.client.failover import NodeHealth, race_nodes
+from refbank.errors import UnavailableError
+from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.messages import Route
+from refbank.protocol.npy import encode_array
+from refbank.protocol.routing import Router
+from refbank.protocol.scores import UTILIZATION_HEADER, ScoreQuery, ScoreResult
+from refbank.protocol.transport import Transport
+from refbank.vectors import Distances, Vectors
+
+T = TypeVar("T")
+Shards = tuple[int, ...]
+
+PATCHES_PER_PART = 800
+_MIN_HEDGE_SECONDS = 0.07
+_INITIAL_PART_SECONDS = 0.04
+_ATTEMPT_TIMEOUT_SECONDS = 600.0  # a backstop; the caller's timeout applies first
+
+
+class RouteSource(Protocol):
+    def get_route(self) -> Route:
+        """Return the newest known route without waiting."""
+
+    def request_refresh(self) -> None: ...
+
+    async def read_version_file(self, version: int, name: str) -> bytes:
+        """Return the encoded "manifest" or "router" of `version`."""
+
+
+async def _gather(awaitables: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `asyncio.gather`, but the first error cancels the rest."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+class FanOut:
+    """The scoring path of one part type."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        health: NodeHealth,
+        routes: RouteSource,
+        site: str | None,
+    ) -> None:
+        self._transport, self._health, self._routes, self._site = transport, health, routes, site
+        self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
+        self._routing: tuple[Manifest, Router] | None = None
+
+    async def score_patches(self, patches: Vectors, query: ScoreQuery) -> ScoreResult:
+        """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
+        route = self._routes.get_route()
+        groups = self._group_shards(route)
+        if len(groups) > 1:
+            return await self._score_in_two_rounds(route, groups, patches, query)
+        if query.version is None and route.version > (query.min_version or 0):
+            query = msgspec.structs.replace(query, digest=route.digest)
+        return await self._score_shards(groups[0], patches, None, query)
+
+    def _group_shards(self, route: Route) -> list[Shards]:
+        """Cover all shards with few replicas, preferring responsive ones at this site."""
+        remaining = set(range(route.part_type.shard_count))
+        groups = []
+        while remaining:
+            replicas = [r for r in route.replicas if not remaining.isdisjoint(r.shards)]
+            if not replicas:
+                self._routes.request_refresh()
+                raise UnavailableError(
+                    f"shards {sorted(remaining)} of part_type={route.part_type.name!r} "
+                    "have no reachable replica"
+                )
+            best = max(
+                replicas,
+                key=lambda replica: (
+                    not self._health.is_unreachable(replica.url),
+                    replica.site == self._site,
+                    len(remaining.intersection(replica.shards)),
+                ),
+            )
+            groups.append(tuple(sorted(remaining.intersection(best.shards))))
+            remaining.difference_update(best.shards)
+        return groups
+
+    def _list_urls(self, shards: Shards) -> list[str]:
+        replicas = [r for r in self._routes.get_route().replicas if set(shards) <= set(r.shards)]
+        local_urls = [replica.url for replica in replicas if replica.site == self._site]
+        urls = self._health.sort_urls(local_urls)
+        # Other sites are a last resort: they are neither hedged to nor used for overflow.
+        if all(map(self._health.is_unreachable, urls)):
+            urls = self._health.sort_urls(replica.url for replica in replicas)
+        return urls
+
+    async def _score_shards(
+        self, shards: Shards, patches: Vectors, upper_bounds: Distances | None, query: ScoreQuery
+    ) -> ScoreResult:
+        path = f"/v1/part-types/{self._routes.get_route().part_type.name}/shard-scores"
+        parameters = msgspec.structs.asdict(query) | {"shards": ",".join(map(str, shards))}
+        chunks = encode_array(patches)
+        if upper_bounds is not None:
+            parameters["bound_count"] = len(upper_bounds)
+            chunks.append(upper_bounds.astype("<f8").tobytes())
+        part_count = max(1.0, len(patches) / PATCHES_PER_PART)
+
+        async def request_scores(url: str) -> ScoreResult:
+            started_at = time.monotonic()
+            try:
+                async with self._transport.open_response(
+                    url,
+                    "POST",
+                    path,
+                    query=parameters,
+                    chunks=chunks,
+                    timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
+                ) as response:
+                    result = ScoreResult.decode(response.headers, await response.read())
+            except UnavailableError:
+                self._routes.request_refresh()
+                raise
+            self._health.record_utilization(url, float(response.headers[UTILIZATION_HEADER]))
+            seconds = (time.monotonic() - started_at) / part_count
+            # Rises faster than it falls, so that hedging stops when every replica is slow.
+            step = 0.3 if seconds > self._part_seconds else 0.05
+            self._part_seconds += step * (seconds - self._part_seconds)
+            return result
+
+        async def wait_until_late(_: str) -> None:
+            await asyncio.sleep(max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count))
+            self._routes.request_refresh()
+
+        return await race_nodes(
+            self._health, lambda: self._list_urls(shards), request_scores, wait_until_late
+        )
+
+    async def _load_routing(self, version: int) -> tuple[Manifest, Router]:
+        routing = self._routing
+        if routing is None or routing[0].version != version:
+            encoded = await self._routes.read_version_file(version, "manifest")
+            manifest = decode_manifest(encoded)
+            if routing is not None and routing[0].router == manifest.router:
+                router = routing[1]
+            else:
+                router = Router.decode(await self._routes.read_version_file(version, "router"))
+            routing = self._routing = (manifest, router)
+        return routing
+
+    async def _score_in_two_rounds(
+        self, route: Route, groups: list[Shards], patches: Vectors, query: ScoreQuery
+    ) -> ScoreResult:
+        """Send each patch to its home shard, then to each shard that could hold a nearer row."""
+        local_replicas = [replica for replica in route.replicas if replica.site == self._site]
+        loaded_version = min(replica.version for replica in local_replicas or route.replicas)
+        manifest, router = await self._load_routing(
+            query.version or max(query.min_version or 0, loaded_version)
+        )
+        shard_query = ScoreQuery(
+            version=manifest.version, digest=manifest.digest, extractor_id=query.extractor_id
+        )
+        home_shards, lower_bounds = await asyncio.to_thread(router.route_patches, patches)
+        distances, vector_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+
+        async def score_group(shards: Shards, is_first_round: bool) -> None:
+            selected = np.isin(home_shards, shards)
+            if not is_first_round:
+                selected = ~selected & (lower_bounds[:, shards].min(axis=1) <= distances)
+            rows = np.flatnonzero(selected)
+            # In the first round every shard confirms the digest, even for zero patches.
+            if not is_first_round and len(rows) == 0:
+                return
+            upper_bounds = None if is_first_round else distances[rows]
+            result = await self._score_shards(shards, patches[rows], upper_bounds, shard_query)
+            if result.digest != manifest.digest:
+                raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
+            is_nearer = (result.distances < distances[rows]) | (
+                (result.distances == distances[rows]) & (result.vector_ids < vector_ids[rows])
+            )
+            distances[rows[is_nearer]] = result.distances[is_nearer]
+            vector_ids[rows[is_nearer]] = result.vector_ids[is_nearer]
+
+        for is_first_round in (True, False):
+            await _gather(score_group(shards, is_first_round) for shards in groups)
+        return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)

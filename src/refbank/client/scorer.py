@@ -1,0 +1,132 @@
+"""A client's scoring state for one part type: its cached route and its version floor."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import numpy as np
+
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.client.failover import retry_until_timeout
+from refbank.client.fan_out import PATCHES_PER_PART, FanOut
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.messages import Route
+from refbank.protocol.npy import encode_array
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.vectors import Vectors, reshape_to_rows
+
+ROUTE_LIFETIME_SECONDS = 10.0
+_MIN_REFRESH_INTERVAL_SECONDS = 0.25
+_REQUEST_BYTES = 8 * 2**20
+_OVERLOAD_SECONDS_PER_PART = 0.25
+
+
+class Scorer:
+    def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
+        self._connection, self._part_type = connection, part_type
+        self._fan_out = FanOut(connection.transport, connection.health, self, site)
+        self._route: Route | None = None
+        self._refresh_task: asyncio.Task[None] | None = None
+        self._refreshed_at = -float("inf")
+        self.floor: tuple[int, str] | None = None
+
+    def raise_floor(self, version: int, digest: str) -> None:
+        if self.floor is None or version > self.floor[0]:
+            self.floor = (version, digest)
+
+    def get_route(self) -> Route:
+        assert self._route is not None
+        return self._route
+
+    def request_refresh(self) -> None:
+        is_due = time.monotonic() - self._refreshed_at > _MIN_REFRESH_INTERVAL_SECONDS
+        if is_due and (self._refresh_task is None or self._refresh_task.done()):
+            self._refresh_task = asyncio.create_task(self._refresh_route_quietly())
+
+    async def read_version_file(self, version: int, name: str) -> bytes:
+        path = format_path(self._part_type, "versions", version, name)
+        return (await self._connection.request_once("GET", path))[1]
+
+    async def close(self) -> None:
+        if self._refresh_task is not None:
+            self._refresh_task.cancel()
+            await asyncio.wait([self._refresh_task])
+
+    async def _refresh_route(self) -> None:
+        self._refreshed_at = time.monotonic()
+        _, body = await self._connection.request_once("GET", format_path(self._part_type, "route"))
+        self._route = msgspec.json.decode(body, type=Route)
+
+    async def _refresh_route_quietly(self) -> None:
+        with contextlib.suppress(RefbankError, TimeoutError):
+            async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+                await self._refresh_route()
+
+    async def _score_once(self, patches: Vectors, query: ScoreQuery) -> ScoreResult:
+        if self._route is None:
+            await self._refresh_route()
+        elif time.monotonic() - self._refreshed_at > ROUTE_LIFETIME_SECONDS:
+            self.request_refresh()
+        reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches")
+        try:
+            return await self._fan_out.score_patches(patches, query)
+        except NodeUnreachableError:
+            # An endpoint may reach replicas that this client cannot, and acts as a gateway.
+            headers, body = await self._connection.request_once(
+                "POST",
+                format_path(self._part_type, "scores"),
+                query=msgspec.structs.asdict(query),
+                chunks=encode_array(patches),
+            )
+            return ScoreResult.decode(headers, body)
+
+    async def _score_batch(
+        self, patches: Vectors, query: ScoreQuery, timeout_seconds: float
+    ) -> ScoreResult:
+        async def attempt_scoring() -> ScoreResult:
+            if query.version is not None or self.floor is None:
+                return await self._score_once(patches, query)
+            version, digest = self.floor
+            floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
+            return await self._score_once(patches, floor_query)
+
+        # A live part is refused quickly under overload; a bulk request waits in proportion.
+        part_count = max(1.0, len(patches) / PATCHES_PER_PART)
+        return await retry_until_timeout(
+            attempt_scoring, timeout_seconds, _OVERLOAD_SECONDS_PER_PART * part_count**2
+        )
+
+    async def score_patches(
+        self, patches: Vectors, query: ScoreQuery, timeout_seconds: float | None
+    ) -> ScoreResult:
+        """Score any number of patches on one version, which is at or above the floor."""
+        batch_size = _REQUEST_BYTES // patches[0].nbytes
+        starts = range(0, len(patches), batch_size)
+        if timeout_seconds is None:
+            timeout_seconds = DEFAULT_TIMEOUT_SECONDS * len(starts)
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            results: list[ScoreResult] = []
+            batch_query = query
+            for start in starts:
+                batch = patches[start : start + batch_size]
+                remaining_seconds = round(max(deadline - time.monotonic(), 0.0), 3)
+                results.append(await self._score_batch(batch, batch_query, remaining_seconds))
+                version, digest = results[0].version, results[0].digest
+                batch_query = msgspec.structs.replace(query, version=version, digest=digest)
+            digests = {result.digest for result in results}
+            if self.floor is not None and self.floor[0] == version:
+                digests.add(self.floor[1])
+            if len(digests) > 1:
+                raise UnavailableError(f"version={version} has conflicting digests {digests}")
+            # A concurrent call may have raised the floor while this one was in flight.
+            if query.version is not None or self.floor is None or version >= self.floor[0]:
+                break
+        self.raise_floor(version, digest)
+        distances = np.concatenate([result.distances for result in results])
+        vector_ids = np.concatenate([result.vector_ids for result in results])
+        return ScoreResult(version, digest, distances, vector_ids).finalize(query.top_count)

@@ -1,0 +1,127 @@
+"""The blocking client: AsyncClient's methods, run on a private event loop thread."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import threading
+import weakref
+from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import CancelledError
+from pathlib import Path
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+import msgspec
+import uvloop
+
+from refbank.client.async_client import AsyncClient
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.config_files import ClientConfig, read_config_file
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _make_blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate[Client, P], T]:
+    @functools.wraps(method)
+    def call_method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        if os.getpid() != self._process_id:
+            raise InvalidInputError("this Client belongs to a parent process; create a new one")
+        with self._lock:
+            if not self._finalizer.alive:
+                raise InvalidInputError("this Client is closed")
+            coroutine = method(self._async_client, *args, **kwargs)
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            return future.result()
+        except CancelledError:
+            raise UnavailableError("this Client was closed during the call") from None
+        finally:
+            future.cancel()
+
+    return call_method
+
+
+def _run_event_loop(loop: asyncio.AbstractEventLoop, async_client: AsyncClient) -> None:
+    async def cancel_calls() -> None:
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        await async_client.close()
+
+    loop.run_forever()
+    loop.run_until_complete(cancel_calls())
+    loop.close()
+
+
+class Client:
+    """A thread-safe client. See AsyncClient for the methods."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        token: str,
+        *,
+        ca_certificate: Path | str | None = None,
+        site: str | None = None,
+    ) -> None:
+        self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+        self._loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(
+            target=_run_event_loop,
+            args=(self._loop, self._async_client),
+            name="refbank-client",
+            daemon=True,
+        )
+        self._thread.start()
+        self._finalizer = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
+
+    @classmethod
+    def from_config(cls, path: Path | str) -> Self:
+        return cls(**msgspec.structs.asdict(read_config_file(Path(path), ClientConfig)))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._finalizer()
+        self._thread.join()
+
+    score_patches = _make_blocking(AsyncClient.score_patches)
+    get_floor = _make_blocking(AsyncClient.get_floor)
+    raise_floor = _make_blocking(AsyncClient.raise_floor)
+    create_part_type = _make_blocking(AsyncClient.create_part_type)
+    get_part_type = _make_blocking(AsyncClient.get_part_type)
+    list_part_types = _make_blocking(AsyncClient.list_part_types)
+    configure_part_type = _make_blocking(AsyncClient.configure_part_type)
+    submit_contribution = _make_blocking(AsyncClient.submit_contribution)
+    get_contribution = _make_blocking(AsyncClient.get_contribution)
+    wait_until_published = _make_blocking(AsyncClient.wait_until_published)
+    retract_contribution = _make_blocking(AsyncClient.retract_contribution)
+    wait_until_retracted = _make_blocking(AsyncClient.wait_until_retracted)
+    list_contributions = _make_blocking(AsyncClient.list_contributions)
+    list_contribution_ids = _make_blocking(AsyncClient.list_contribution_ids)
+    trace_vector = _make_blocking(AsyncClient.trace_vector)
+    list_stations = _make_blocking(AsyncClient.list_stations)
+    get_manifest = _make_blocking(AsyncClient.get_manifest)
+    list_manifests = _make_blocking(AsyncClient.list_manifests)
+    export_vectors = _make_blocking(AsyncClient.export_vectors)
+    export_vector_ids = _make_blocking(AsyncClient.export_vector_ids)
+    list_removed_vector_ids = _make_blocking(AsyncClient.list_removed_vector_ids)
+    download_blob = _make_blocking(AsyncClient.download_blob)
+    get_status = _make_blocking(AsyncClient.get_status)
+    create_credential = _make_blocking(AsyncClient.create_credential)
+    list_credentials = _make_blocking(AsyncClient.list_credentials)
+    revoke_credential = _make_blocking(AsyncClient.revoke_credential)
+    add_member = _make_blocking(AsyncClient.add_member)
+    remove_member = _make_blocking(AsyncClient.remove_member)

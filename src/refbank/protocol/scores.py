@@ -1,0 +1,69 @@
+"""Score requests and results, and their binary encoding."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Annotated, Any
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+from numpy.typing import NDArray
+
+from refbank.protocol.npy import decode_array, encode_array
+from refbank.vectors import VectorIds
+
+VERSION_HEADER = "Refbank-Version"
+DIGEST_HEADER = "Refbank-Digest"
+UTILIZATION_HEADER = "Refbank-Utilization"
+
+Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
+
+
+class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The query parameters of a score request."""
+
+    version: Version | None = None  # exactly this version
+    min_version: Version | None = None  # the floor; ignored with `version`
+    digest: str | None = None  # of a committed version; lets a replica that staged it use it
+    top_count: Annotated[int, Meta(ge=1)] | None = None
+    extractor_id: str | None = None
+
+
+@dataclass(frozen=True)
+class ScoreResult:
+    """For each patch, the nearest row of one version. With `top_count`, others are NaN and -1."""
+
+    version: int
+    digest: str
+    distances: NDArray[np.floating[Any]]  # float32; float64 between shards
+    vector_ids: VectorIds
+
+    def encode_body(self) -> bytes:
+        fields = [("distance", self.distances.dtype.newbyteorder("<")), ("vector_id", "<i8")]
+        records = np.empty(len(self.distances), fields)
+        records["distance"], records["vector_id"] = self.distances, self.vector_ids
+        return b"".join(encode_array(records))
+
+    def encode_headers(self) -> dict[str, str]:
+        return {VERSION_HEADER: str(self.version), DIGEST_HEADER: self.digest}
+
+    @classmethod
+    def decode(cls, headers: Mapping[str, str], body: bytes) -> ScoreResult:
+        records = decode_array(body)
+        return cls(
+            int(headers[VERSION_HEADER]),
+            headers[DIGEST_HEADER],
+            records["distance"].copy(),
+            records["vector_id"].copy(),
+        )
+
+    def finalize(self, top_count: int | None) -> ScoreResult:
+        """Round the distances to float32, and keep only the `top_count` largest, if given."""
+        distances, vector_ids = self.distances.astype(np.float32), self.vector_ids
+        if top_count is not None:
+            omitted = np.argsort(-self.distances, kind="stable")[top_count:]  # NaN sorts last
+            vector_ids = vector_ids.copy()
+            distances[omitted], vector_ids[omitted] = np.nan, -1
+        return ScoreResult(self.version, self.digest, distances, vector_ids)

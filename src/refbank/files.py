@@ -6,6 +6,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from blake3 import blake3
+
 
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
@@ -56,3 +58,17 @@ def write_file_atomically(path: Path, data: bytes) -> None:
         file.commit(path)
     finally:
         file.discard()
+
+
+def write_checked_file(path: Path, content: bytes) -> None:
+    """Write `content` atomically, preceded by a line with its checksum."""
+    write_file_atomically(path, blake3(content).hexdigest().encode() + b"\n" + content)
+
+
+def read_checked_file(path: Path) -> bytes | None:
+    """Return what `write_checked_file` wrote, or None if the file is absent or corrupt."""
+    try:
+        checksum, _, content = path.read_bytes().partition(b"\n")
+    except FileNotFoundError:
+        return None
+    return content if checksum == blake3(content).hexdigest().encode() else None

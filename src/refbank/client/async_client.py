@@ -22,6 +22,7 @@ from refbank.protocol.ledger import ContributionQuery, ContributionRecord, Recei
 from refbank.protocol.limits import (
     DOWNLOAD_PAGE_BYTES,
     MAX_CONTRIBUTION_BYTES,
+    MAX_WAIT_SECONDS,
     PAGE_SIZE,
     validate_digest,
     validate_name,
@@ -63,6 +64,11 @@ def _create_message(message_type: type[T], **fields: Any) -> T:
 def _format_version_path(part_type: str, version: int | None, name: str) -> str:
     number = _create_message(ScoreQuery, version=version).version
     return format_path(part_type, "versions", number or "head", name)
+
+
+def _format_contribution_path(part_type: str, contribution_id: str) -> str:
+    identifier = validate_name(contribution_id, "contribution_id")
+    return format_path(part_type, "contributions", identifier)
 
 
 class AsyncClient:
@@ -210,30 +216,32 @@ class AsyncClient:
         self, part_type: str, contribution_id: str, *, timeout_seconds: float = TIMEOUT
     ) -> ContributionRecord:
         """Return the ledger's record, published or not, from a quorum."""
-        path = format_path(
-            part_type, "contributions", validate_name(contribution_id, "contribution_id")
-        )
+        path = _format_contribution_path(part_type, contribution_id)
         return await self._request("GET", path, ContributionRecord, timeout_seconds)
 
     async def _wait_for_version(
         self,
         part_type: str,
         contribution_id: str,
-        get_version: Callable[[ContributionRecord], int | None],
+        event: Literal["published", "retracted"],
         timeout_seconds: float,
     ) -> int:
-        started_at = time.monotonic()
-        while (elapsed_seconds := time.monotonic() - started_at) < timeout_seconds:
-            record = await self.get_contribution(
-                part_type, contribution_id, timeout_seconds=timeout_seconds - elapsed_seconds
+        path = _format_contribution_path(part_type, contribution_id)
+        deadline = time.monotonic() + timeout_seconds
+        while (remaining_seconds := round(deadline - time.monotonic(), 3)) > 0:
+            wait_seconds = min(remaining_seconds / 2, MAX_WAIT_SECONDS)
+            query = {"wait_until": event, "wait_seconds": wait_seconds}
+            record = await self._request(
+                "GET", path, ContributionRecord, remaining_seconds, query=query
             )
-            if (version := get_version(record)) is not None:
+            if (version := record.get_event_version(event)) is not None:
                 manifest = await self.get_manifest(part_type, version)
                 await self.raise_floor(part_type, version, manifest.digest)
                 return version
-            await asyncio.sleep(min(0.05 + elapsed_seconds / 20, 2.0))
+            if remaining_seconds < 0.5:
+                break
         raise UnavailableError(
-            f"no version reflects contribution_id={contribution_id!r} after "
+            f"contribution_id={contribution_id!r} was not {event} within "
             f"timeout_seconds={timeout_seconds:g}"
         )
 
@@ -242,15 +250,14 @@ class AsyncClient:
     ) -> int:
         """Return the first version that lists the contribution. It is scoreable."""
         return await self._wait_for_version(
-            receipt.part_type, receipt.contribution_id, lambda r: r.version, timeout_seconds
+            receipt.part_type, receipt.contribution_id, "published", timeout_seconds
         )
 
     async def retract_contribution(
         self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
     ) -> ContributionRecord:
         """Record a retraction: the next version excludes the contribution's vectors for good."""
-        identifier = validate_name(contribution_id, "contribution_id")
-        path = format_path(part_type, "contributions", identifier, "retraction")
+        path = _format_contribution_path(part_type, contribution_id) + "/retraction"
         message = _create_message(RetractionRequest, reason=reason)
         return await self._request(
             "PUT", path, ContributionRecord, timeout_seconds, message=message
@@ -264,7 +271,7 @@ class AsyncClient:
     ) -> int:
         """Return the first version without the vectors of a retracted contribution."""
         return await self._wait_for_version(
-            part_type, contribution_id, lambda r: r.retracted_version, timeout_seconds
+            part_type, contribution_id, "retracted", timeout_seconds
         )
 
     async def list_contributions(

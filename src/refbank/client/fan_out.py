@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Awaitable, Iterable
-from typing import Protocol, TypeVar
+from typing import Protocol
 
 import msgspec
 import numpy as np
 
 from refbank.client.failover import NodeHealth, race_nodes
+from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.messages import Route
@@ -20,7 +20,6 @@ from refbank.protocol.scores import UTILIZATION_HEADER, ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.vectors import Distances, Vectors
 
-T = TypeVar("T")
 Shards = tuple[int, ...]
 
 PATCHES_PER_PART = 800
@@ -37,16 +36,6 @@ class RouteSource(Protocol):
 
     async def read_version_file(self, version: int, name: str) -> bytes:
         """Return the encoded "manifest" or "router" of `version`."""
-
-
-async def _gather(awaitables: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `asyncio.gather`, but the first error cancels the rest."""
-    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 class FanOut:
@@ -193,5 +182,5 @@ class FanOut:
             vector_ids[rows[is_nearer]] = result.vector_ids[is_nearer]
 
         for is_first_round in (True, False):
-            await _gather(score_group(shards, is_first_round) for shards in groups)
+            await gather_or_cancel(score_group(shards, is_first_round) for shards in groups)
         return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)

@@ -74,8 +74,12 @@ class Scorer:
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches")
         try:
             return await self._fan_out.score_patches(patches, query)
-        except NodeUnreachableError:
-            # An endpoint may reach replicas that this client cannot, and acts as a gateway.
+        except UnavailableError as error:
+            # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
+            # versions that the replicas no longer hold.
+            is_old = query.version is not None and type(error) is UnavailableError
+            if not is_old and not isinstance(error, NodeUnreachableError):
+                raise
             headers, body = await self._connection.request_once(
                 "POST",
                 format_path(self._part_type, "scores"),

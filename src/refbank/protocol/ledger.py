@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -82,3 +82,6 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
     novelty: Novelty | None = None
     retraction: Retraction | None = None
     retracted_version: int | None = None  # first version without its vectors
+
+    def get_event_version(self, event: Literal["published", "retracted"]) -> int | None:
+        return self.version if event == "published" else self.retracted_version

@@ -19,6 +19,10 @@ class TransactionResult:
     revision: int  # of the store, after the transaction
     records: dict[str, Record]
 
+    def get_revision(self, key: str) -> int:
+        """Return the revision of a key that was read, or 0 if it is absent."""
+        return self.records[key].revision if key in self.records else 0
+
 
 class MetadataStore(Protocol):
     async def transact(

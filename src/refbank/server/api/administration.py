@@ -1,0 +1,104 @@
+"""The endpoints for part types, credentials, members and the cluster status."""
+
+from __future__ import annotations
+
+import contextlib
+
+from aiohttp import web
+
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import CredentialRequest, Member, PartTypeRequest, PartTypeSettings
+from refbank.server.api.forwarding import forward_request
+from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
+from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
+from refbank.server.cluster import administration
+from refbank.server.node import Node
+
+
+class AdministrationApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._coordinator = node, node.coordinator
+
+    def list_endpoints(self) -> list[Endpoint]:
+        changes = [
+            ("PUT", PART_TYPE, self.create_part_type),
+            ("PUT", PART_TYPE + "/settings", self.configure_part_type),
+            ("GET", "/v1/credentials", self.list_credentials),
+            ("POST", "/v1/credentials", self.create_credential),
+            ("DELETE", "/v1/credentials/{credential_id}", self.revoke_credential),
+            ("PUT", "/v1/members/{node_id}", self.add_member),
+            ("DELETE", "/v1/members/{node_id}", self.remove_member),
+        ]
+        return [
+            Endpoint("GET", "/v1/part-types", self.list_part_types, EVERYONE),
+            Endpoint("GET", PART_TYPE, self.get_part_type, EVERYONE),
+            Endpoint("GET", "/v1/status", self.get_status, READERS),
+            *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
+        ]
+
+    async def list_part_types(self, _: web.Request) -> web.Response:
+        part_types = self._node.catalog.part_types
+        return create_json_response([part_types[name] for name in sorted(part_types)])
+
+    async def get_part_type(self, request: web.Request) -> web.Response:
+        name = request.match_info["part_type"]
+        return create_json_response(await self._coordinator.find_part_type(name))
+
+    async def create_part_type(self, request: web.Request) -> web.Response:
+        name, message = (
+            request.match_info["part_type"],
+            await read_message(request, PartTypeRequest),
+        )
+        part_type = await administration.create_part_type(self._coordinator, name, message)
+        return create_json_response(part_type)
+
+    async def configure_part_type(self, request: web.Request) -> web.Response:
+        settings = await read_message(request, PartTypeSettings)
+        part_type = await self._coordinator.find_part_type(request.match_info["part_type"])
+        updated = await administration.configure_part_type(self._coordinator, part_type, settings)
+        return create_json_response(updated)
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        node = self._node
+        if node.admission is None:  # Only storage nodes can read the ledger tails.
+            with contextlib.suppress(UnavailableError):
+                voters = node.peers.list_admitted(node.catalog.list_voters())
+                return await forward_request(node, request, voters, memoryview(b""))
+        return create_json_response(await node.reporter.create_status())
+
+    async def list_credentials(self, _: web.Request) -> web.Response:
+        return create_json_response(await administration.list_credentials(self._coordinator))
+
+    async def create_credential(self, request: web.Request) -> web.Response:
+        message = await read_message(request, CredentialRequest)
+        secret = self._node.cluster_secret
+        issued = await administration.create_credential(self._coordinator, secret, message)
+        return create_json_response(issued)
+
+    async def revoke_credential(self, request: web.Request) -> web.Response:
+        credential = await administration.revoke_credential(
+            self._coordinator, request.match_info["credential_id"], request[CREDENTIAL_KEY]
+        )
+        return create_json_response(credential)
+
+    async def _announce_members(self) -> web.Response:
+        await self._coordinator.refresh_catalog()
+        await self._coordinator.announce_changes((0, 0))
+        return create_json_response(self._node.catalog.list_members())
+
+    async def add_member(self, request: web.Request) -> web.Response:
+        member = await read_message(request, Member)
+        if validate_name(member.node_id, "node_id") != request.match_info["node_id"]:
+            raise InvalidInputError(
+                f"the body's node_id={member.node_id!r} differs from the path's"
+            )
+        assert self._node.admission is not None
+        await self._node.admission.add_member(member)
+        return await self._announce_members()
+
+    async def remove_member(self, request: web.Request) -> web.Response:
+        node_id = validate_name(request.match_info["node_id"], "node_id")
+        assert self._node.admission is not None
+        await self._node.admission.remove_member(node_id)
+        return await self._announce_members()

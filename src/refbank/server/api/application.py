@@ -1,0 +1,140 @@
+"""The aiohttp application: authentication, readiness, forwarding and error responses."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import random
+import time
+
+from aiohttp import BasicAuth, web
+
+from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.credentials import verify_token
+from refbank.protocol.messages import Credential, ErrorResponse, Member
+from refbank.server.api.administration import AdministrationApi
+from refbank.server.api.contributions import ContributionApi
+from refbank.server.api.forwarding import forward_request
+from refbank.server.api.internal import InternalApi
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    MemoryBudget,
+    check_body_size,
+    create_json_response,
+    read_body,
+)
+from refbank.server.api.routes import NODES, Endpoint, Handler
+from refbank.server.api.scores import ScoreApi
+from refbank.server.api.versions import VersionApi
+from refbank.server.metrics import record_request
+from refbank.server.node import Node
+
+logger = logging.getLogger(__name__)
+
+
+def _authenticate_request(node: Node, request: web.Request) -> Credential:
+    header = request.headers.get("Authorization", "")
+    scheme, _, token = header.partition(" ")
+    # Browsers resend Basic credentials by themselves, so those must never authorize a change.
+    if scheme.lower() == "basic" and request.method == "GET":
+        with contextlib.suppress(ValueError):
+            token = BasicAuth.decode(header).password
+    credential = verify_token(node.cluster_secret, token.strip())
+    if credential.credential_id in node.catalog.revoked_ids:
+        raise AuthenticationError(f"credential_id={credential.credential_id!r} is revoked")
+    return credential
+
+
+def _create_error_response(error: RefbankError) -> web.Response:
+    response = create_json_response(
+        ErrorResponse(code=error.code, message=str(error)), error.http_status
+    )
+    if isinstance(error, AuthenticationError):
+        response.headers["WWW-Authenticate"] = 'Basic realm="refbank: the token is the password"'
+    elif isinstance(error, UnavailableError):
+        response.headers["Retry-After"] = "1"
+    return response
+
+
+async def _list_members_in_scope(
+    node: Node, endpoint: Endpoint, request: web.Request
+) -> list[Member]:
+    if endpoint.scope == "storage":
+        is_local = node.peers.member.group is not None
+        return [node.peers.member] if is_local else node.catalog.list_voters()
+    part_type = await node.coordinator.find_part_type(request.match_info["part_type"])
+    return node.catalog.list_group(part_type.group)
+
+
+def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBudget) -> Handler:
+    async def dispatch_request(request: web.Request) -> web.StreamResponse:
+        credential = request[CREDENTIAL_KEY] = _authenticate_request(node, request)
+        if credential.role not in endpoint.roles:
+            raise AuthenticationError(
+                f"role={credential.role!r} may not call {endpoint.method} {endpoint.path}"
+            )
+        if endpoint.roles != NODES:
+            body_bytes = check_body_size(request, endpoint.max_body_bytes)
+            if not node.is_ready:
+                raise UnavailableError(f"node {node.config.node_id} is starting or catching up")
+        if endpoint.scope != "any":
+            members = await _list_members_in_scope(node, endpoint, request)
+            if node.peers.member not in members:
+                members = node.peers.list_admitted(random.sample(members, len(members)))
+                async with forwarding_budget.reserve_bytes(body_bytes):
+                    body = await read_body(request, endpoint.max_body_bytes)
+                    return await forward_request(node, request, members, body)
+        return await endpoint.handler(request)
+
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        started_at = time.perf_counter()
+        try:
+            response = await dispatch_request(request)
+        except RefbankError as error:
+            response = _create_error_response(error)
+        except OSError as error:
+            logger.warning("%s %s failed: %s", endpoint.method, endpoint.path, error)
+            response = _create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
+        except Exception:
+            logger.exception("%s %s failed", endpoint.method, endpoint.path)
+            response = _create_error_response(RefbankError("internal error; see the node's log"))
+        if endpoint.roles != NODES:
+            record_request(endpoint.path, response.status, time.perf_counter() - started_at)
+        return response
+
+    return handle_request
+
+
+async def _defer_continue(_: web.Request) -> None:
+    """`read_body` answers "Expect: 100-continue", once the request has passed its checks."""
+
+
+def list_endpoints(node: Node) -> list[Endpoint]:
+    apis = (ScoreApi, ContributionApi, VersionApi, AdministrationApi, InternalApi)
+    return [endpoint for api in apis for endpoint in api(node).list_endpoints()]
+
+
+def create_application(node: Node) -> web.Application:
+    async def get_health(_: web.Request) -> web.Response:
+        if not node.is_ready or node.is_draining:
+            return _create_error_response(UnavailableError("the node is not ready"))
+        return create_json_response({"status": "ready"})
+
+    async def refuse_unknown_path(request: web.Request) -> web.Response:
+        try:
+            _authenticate_request(node, request)
+            raise NotFoundError(f"no endpoint matches {request.method} {request.path!r:.200}")
+        except RefbankError as error:
+            return _create_error_response(error)
+
+    application, forwarding_budget = web.Application(), MemoryBudget(2**29, 10.0)
+    for endpoint in list_endpoints(node):
+        handler = _create_handler(node, endpoint, forwarding_budget)
+        application.router.add_route(
+            endpoint.method, endpoint.path, handler, expect_handler=_defer_continue
+        )
+    application.router.add_get("/health", get_health)
+    application.router.add_route(
+        "*", "/{path:.*}", refuse_unknown_path, expect_handler=_defer_continue
+    )
+    return application

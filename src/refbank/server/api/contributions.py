@@ -1,0 +1,145 @@
+"""The endpoints of the ledger: uploads, lookups and retractions."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.protocol.ledger import ContributionQuery, Retraction
+from refbank.protocol.limits import (
+    MAX_CONTRIBUTION_BYTES,
+    MAX_SEQUENCE,
+    MAX_WAIT_SECONDS,
+    validate_name,
+)
+from refbank.protocol.messages import RetractionRequest
+from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    MemoryBudget,
+    check_body_size,
+    create_json_response,
+    parse_parameters,
+    read_body,
+    read_message,
+)
+from refbank.server.api.routes import (
+    ADMINISTRATORS,
+    CONTRIBUTORS,
+    EVERYONE,
+    PART_TYPE,
+    READERS,
+    Endpoint,
+)
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.ingest import Ingest
+from refbank.server.node import Node
+from refbank.server.scoring.service import check_extractor
+from refbank.vectors import convert_to_rows
+
+_MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
+
+
+class WaitQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    wait_until: Literal["published", "retracted"] | None = None
+    wait_seconds: Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)] = MAX_WAIT_SECONDS
+
+
+class VectorPath(msgspec.Struct, frozen=True):
+    vector_id: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
+class ContributionApi:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._budget = MemoryBudget(2 * _MAX_BODY_BYTES, 30.0)
+
+    def list_endpoints(self) -> list[Endpoint]:
+        collection = PART_TYPE + "/contributions"
+        item = collection + "/{contribution_id}"
+        return [
+            Endpoint(
+                "POST", collection, self.submit_contribution, CONTRIBUTORS, "group", _MAX_BODY_BYTES
+            ),
+            Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
+            Endpoint(
+                "PUT", item + "/retraction", self.retract_contribution, ADMINISTRATORS, "group"
+            ),
+            Endpoint(
+                "GET", PART_TYPE + "/vectors/{vector_id}", self.trace_vector, EVERYONE, "group"
+            ),
+            Endpoint("GET", PART_TYPE + "/stations", self.list_stations, READERS, "group"),
+        ]
+
+    async def _open_ledger(self, request: web.Request) -> tuple[Archive, Ingest]:
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        return archive, Ingest(archive, self._node.coordinator, self._node.backlog)
+
+    async def submit_contribution(self, request: web.Request) -> web.Response:
+        query = parse_parameters(request.query, ContributionQuery)
+        validate_name(query.station_id, "station_id")
+        credential = request[CREDENTIAL_KEY]
+        if credential.role == "station" and credential.subject != query.station_id:
+            raise AuthenticationError(
+                f"the credential of station {credential.subject!r} may not contribute as "
+                f"station_id={query.station_id!r}"
+            )
+        archive, ingest = await self._open_ledger(request)
+        check_extractor(archive.part_type, query.extractor_id)
+        async with self._budget.reserve_bytes(check_body_size(request, _MAX_BODY_BYTES)):
+            array = decode_array(await read_body(request, _MAX_BODY_BYTES))
+            if 4 * array.size > MAX_CONTRIBUTION_BYTES:
+                raise InvalidInputError(
+                    f"vectors has {4 * array.size} bytes as float32; the limit is "
+                    f"{MAX_CONTRIBUTION_BYTES} bytes"
+                )
+            vectors = await asyncio.to_thread(convert_to_rows, array, archive.part_type.dimension)
+            return create_json_response(await ingest.submit_contribution(query, vectors))
+
+    async def get_contribution(self, request: web.Request) -> web.Response:
+        query = parse_parameters(request.query, WaitQuery)
+        contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
+        archive, ingest = await self._open_ledger(request)
+        deadline = time.monotonic() + query.wait_seconds
+        while query.wait_until is not None and time.monotonic() < deadline:
+            count = archive.version_changed.count
+            record = await asyncio.to_thread(
+                archive.store.history.get_contribution, contribution_id
+            )
+            if record is not None and record.get_event_version(query.wait_until) is not None:
+                return create_json_response(record)
+            await archive.version_changed.wait_after(count, deadline - time.monotonic())
+        return create_json_response(await ingest.read_contribution(contribution_id))
+
+    async def retract_contribution(self, request: web.Request) -> web.Response:
+        retraction = Retraction(
+            contribution_id=validate_name(request.match_info["contribution_id"], "contribution_id"),
+            retracted_by=request[CREDENTIAL_KEY].subject,
+            reason=(await read_message(request, RetractionRequest)).reason,
+            retracted_at=time.time(),
+        )
+        _, ingest = await self._open_ledger(request)
+        return create_json_response(await ingest.retract_contribution(retraction))
+
+    async def trace_vector(self, request: web.Request) -> web.Response:
+        vector_id = parse_parameters(request.match_info, VectorPath).vector_id
+        archive, _ = await self._open_ledger(request)
+        await archive.catch_up(self._node.catalog.heads.get(archive.name))
+        record = await asyncio.to_thread(archive.store.history.trace_vector, vector_id)
+        if record is None:
+            await archive.read_head()
+            record = await asyncio.to_thread(archive.store.history.trace_vector, vector_id)
+        if record is None:
+            raise NotFoundError(f"part_type={archive.name!r} has no vector_id={vector_id}")
+        return create_json_response(record)
+
+    async def list_stations(self, request: web.Request) -> web.Response:
+        archive, _ = await self._open_ledger(request)
+        await archive.catch_up(self._node.catalog.heads.get(archive.name))
+        return create_json_response(await asyncio.to_thread(archive.store.history.list_stations))

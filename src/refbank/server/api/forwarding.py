@@ -1,0 +1,46 @@
+"""Passes a request to a node that holds the data, under the caller's own credential."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+from aiohttp import web
+
+from refbank.errors import UnavailableError
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.server.node import Node
+
+FORWARDED_HEADER = "Refbank-Forwarded"
+_TIMEOUT_SECONDS = 600.0
+
+
+async def forward_request(
+    node: Node, request: web.Request, members: Sequence[Member], body: memoryview
+) -> web.Response:
+    """Return the answer of the first of `members` that is reachable."""
+
+    async def send_request(member: Member) -> web.Response:
+        async with node.transport.open_response(
+            member.url,
+            request.method,
+            request.path,
+            query=request.query,
+            chunks=[body] if len(body) else None,
+            headers={"Authorization": request.headers["Authorization"], FORWARDED_HEADER: "1"},
+            timeout_seconds=_TIMEOUT_SECONDS,
+        ) as response:
+            headers = {
+                name: value
+                for name, value in response.headers.items()
+                if name.lower().startswith(("refbank-", "content-type"))
+            }
+            return web.Response(body=await response.read(), headers=headers)
+
+    if FORWARDED_HEADER not in request.headers:
+        for member in members:
+            try:
+                return await node.peers.watch_call(member, send_request(member))
+            except NodeUnreachableError:
+                continue
+    raise UnavailableError(f"node {node.config.node_id} reaches no storage node that can answer")

@@ -1,0 +1,105 @@
+"""The endpoints that nodes call on each other."""
+
+from __future__ import annotations
+
+import asyncio
+from typing import cast
+
+from aiohttp import web
+
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.server.api.requests import BINARY_TYPE, create_json_response, read_message
+from refbank.server.api.routes import NODES, Endpoint, Handler
+from refbank.server.cluster.catalog import CatalogUpdate
+from refbank.server.cluster.peers import Heartbeat
+from refbank.server.concurrency import start_background_task
+from refbank.server.ledger.archive import Archive, StoreRequest
+from refbank.server.merging.tree_tasks import TaskRequest
+from refbank.server.node import Node
+from refbank.server.scoring.placement import StageRequest
+from refbank.storage.blobs import MissingBlobError
+
+_MAX_MESSAGE_BYTES = 2**26
+
+
+class InternalApi:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    def list_endpoints(self) -> list[Endpoint]:
+        part_type = "/internal/part-types/{part_type}"
+        admission_routes = self._node.admission.routes if self._node.admission else []
+        return [
+            Endpoint("POST", "/internal/heartbeats", self.answer_heartbeat, NODES),
+            Endpoint("GET", "/internal/state", self.get_state, NODES),
+            Endpoint("GET", "/internal/report", self.get_report, NODES),
+            Endpoint("GET", "/internal/catalog", self.read_catalog, NODES),
+            Endpoint("POST", "/internal/catalog", self.update_catalog, NODES),
+            Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
+            Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
+            Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
+            Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
+            *(
+                Endpoint(r.method, r.path, cast(Handler, r.handler), NODES)
+                for r in admission_routes
+            ),
+        ]
+
+    async def _open_archive(self, request: web.Request) -> Archive:
+        return await self._node.archives.open_archive(request.match_info["part_type"])
+
+    async def answer_heartbeat(self, request: web.Request) -> web.Response:
+        heartbeat = await read_message(request, Heartbeat)
+        return create_json_response(self._node.peers.answer_heartbeat(heartbeat))
+
+    async def get_state(self, _: web.Request) -> web.Response:
+        return create_json_response(self._node.get_state())
+
+    async def get_report(self, request: web.Request) -> web.Response:
+        with_processes = request.query.get("processes") == "1"
+        report = await self._node.reporter.create_report(with_processes=with_processes)
+        return create_json_response(report)
+
+    async def read_catalog(self, _: web.Request) -> web.Response:
+        await self._node.coordinator.refresh_catalog()
+        return create_json_response(self._node.catalog.create_update((0, 0)))
+
+    async def update_catalog(self, request: web.Request) -> web.Response:
+        update = await read_message(request, CatalogUpdate, _MAX_MESSAGE_BYTES)
+        self._node.catalog.apply_update(update)
+        return web.Response()
+
+    async def store_blobs(self, request: web.Request) -> web.Response:
+        message = await read_message(request, StoreRequest, _MAX_MESSAGE_BYTES)
+        await (await self._open_archive(request)).store_blobs(message)
+        return web.Response()
+
+    async def send_blob(self, request: web.Request) -> web.StreamResponse:
+        """Stream a blob. The receiver verifies it; so does this node, to drop a corrupt copy."""
+        archive, digest = await self._open_archive(request), request.match_info["digest"]
+        if request.query.get("relay") == "1":
+            await archive.fetcher.fetch_blobs([digest])
+        if digest not in archive.store.blobs:
+            raise NotFoundError(f"blob {digest} is not on this node")
+        response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE})
+        await response.prepare(request)
+        chunks = archive.store.blobs.read_chunks(digest)
+        try:
+            while chunk := await asyncio.to_thread(next, chunks, b""):
+                await response.write(chunk)
+        except (MissingBlobError, OSError):
+            archive.full_repair_due_at = 0.0
+        return response
+
+    async def run_merge_task(self, request: web.Request) -> web.Response:
+        message = await read_message(request, TaskRequest, _MAX_MESSAGE_BYTES)
+        output = await self._node.tree_runner.run_task(await self._open_archive(request), message)
+        return web.Response(text=output)
+
+    async def stage_version(self, request: web.Request) -> web.Response:
+        message = await read_message(request, StageRequest)
+        if not self._node.is_ready:
+            raise UnavailableError("the node is starting or catching up")
+        staging = self._node.host.stage_version(request.match_info["part_type"], message)
+        await asyncio.shield(start_background_task(staging, "staging"))
+        return web.Response()

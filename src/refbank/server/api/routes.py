@@ -1,0 +1,34 @@
+"""Declares an endpoint together with who may call it and which node answers it."""
+
+from __future__ import annotations
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Literal
+
+from aiohttp import web
+
+from refbank.protocol.limits import MAX_JSON_BYTES
+from refbank.protocol.messages import Role
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+NODES: frozenset[Role] = frozenset({"node"})
+ADMINISTRATORS: frozenset[Role] = frozenset({"admin"})
+CONTRIBUTORS: frozenset[Role] = frozenset({"admin", "station"})
+READERS: frozenset[Role] = frozenset({"admin", "reader"})
+EVERYONE: frozenset[Role] = frozenset({"admin", "reader", "station", "node"})
+
+PART_TYPE = "/v1/part-types/{part_type}"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    method: str
+    path: str
+    handler: Handler
+    roles: frozenset[Role]
+    # A node outside the scope forwards the request: "storage" is any storage node, and "group"
+    # a member of the part type's storage group.
+    scope: Literal["any", "storage", "group"] = "any"
+    max_body_bytes: int = MAX_JSON_BYTES

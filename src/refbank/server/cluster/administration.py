@@ -1,0 +1,98 @@
+"""Changes that an administrator makes to part types and credentials."""
+
+from __future__ import annotations
+
+import math
+from collections import Counter
+
+import msgspec
+
+from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.credentials import issue_credential
+from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
+from refbank.protocol.messages import (
+    Credential,
+    CredentialRequest,
+    IssuedCredential,
+    PartType,
+    PartTypeRequest,
+    PartTypeSettings,
+)
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.coordinator import Coordinator
+
+_SHARD_BYTES = 2**29
+
+
+def _choose_group(catalog: Catalog) -> str:
+    """Return the storage group whose part types have the least total capacity."""
+    used_bytes = Counter({m.group: 0 for m in catalog.list_members() if m.group is not None})
+    for part_type in catalog.part_types.values():
+        used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
+    return min(sorted(used_bytes), key=used_bytes.__getitem__)
+
+
+async def create_part_type(
+    coordinator: Coordinator, name: str, request: PartTypeRequest
+) -> PartType:
+    key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
+    parameters = msgspec.structs.asdict(request)
+    shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
+    default = {"shard_count": request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)}
+    while name not in catalog.part_types:
+        # The condition on the last change serializes concurrent choices of a group.
+        result = await coordinator.transact(reads=[keys.CATALOG, keys.CATALOG_CHANGED])
+        catalog.apply_snapshot(result.records)
+        part_type = PartType(name=name, group=_choose_group(catalog), **(parameters | default))
+        conditions = {key: 0, keys.CATALOG_CHANGED: result.get_revision(keys.CATALOG_CHANGED)}
+        await coordinator.write_catalog(conditions, {key: msgspec.json.encode(part_type)})
+    existing = catalog.part_types[name]
+    for parameter, value in parameters.items():
+        if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):
+            raise ConflictError(
+                f"part_type={name!r} exists with {parameter}={getattr(existing, parameter)!r}, "
+                f"not {value!r}"
+            )
+    return existing
+
+
+async def configure_part_type(
+    coordinator: Coordinator, part_type: PartType, settings: PartTypeSettings
+) -> PartType:
+    updated = msgspec.structs.replace(part_type, settings=settings)
+    await coordinator.write_catalog(
+        {}, {keys.PART_TYPES + part_type.name: msgspec.json.encode(updated)}
+    )
+    return updated
+
+
+async def create_credential(
+    coordinator: Coordinator, cluster_secret: str, request: CredentialRequest
+) -> IssuedCredential:
+    issued = issue_credential(cluster_secret, request.role, request.subject)
+    key = keys.CREDENTIALS + issued.credential.credential_id
+    await coordinator.transact(puts={key: msgspec.json.encode(issued.credential)})
+    return issued
+
+
+async def list_credentials(coordinator: Coordinator) -> list[Credential]:
+    records = (await coordinator.transact(reads=[keys.CREDENTIALS])).records.values()
+    ordered = sorted(records, key=lambda record: record.revision)
+    return [msgspec.json.decode(record.value, type=Credential) for record in ordered]
+
+
+async def revoke_credential(
+    coordinator: Coordinator, credential_id: str, caller: Credential
+) -> Credential:
+    """Revoke an issued credential, or the caller's own, which may be the initial one."""
+    key = keys.CREDENTIALS + validate_name(credential_id, "credential_id")
+    record = (await coordinator.transact(reads=[key])).records.get(key)
+    if record is None and credential_id != caller.credential_id:
+        raise NotFoundError(f"credential_id={credential_id!r} does not exist")
+    credential = msgspec.json.decode(record.value, type=Credential) if record else caller
+    revoked = msgspec.structs.replace(credential, revoked=True)
+    await coordinator.write_catalog(
+        {}, {key: msgspec.json.encode(revoked), keys.REVOCATIONS + credential_id: b"true"}
+    )
+    return revoked

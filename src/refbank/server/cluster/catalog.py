@@ -1,0 +1,131 @@
+"""A node's durable copy of the catalog. It holds committed state only, but may be stale."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from refbank.files import read_checked_file, write_checked_file
+from refbank.protocol.manifests import check_format_version
+from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster import keys
+from refbank.server.concurrency import Signal
+from refbank.storage.metadata import Record
+
+T = TypeVar("T")
+Position = tuple[int, int]  # (epoch, revision)
+
+CATALOG_FORMAT_VERSION = 1
+
+logger = logging.getLogger(__name__)
+
+
+class Head(msgspec.Struct, frozen=True, kw_only=True):
+    """The newest committed version of a part type."""
+
+    version: int
+    digest: str
+    next_version: int  # version + 1, except after a restore or disaster recovery
+    row_count: int
+    coverage_radius: float
+    published_at: float
+    merge_rows_per_second: float | None = None  # measured on the last long merge
+
+
+def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
+    record = records.get(keys.HEADS + part_type)
+    return msgspec.json.decode(record.value, type=Head) if record else None
+
+
+class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
+    """The records written after `after_revision`, up to `position`."""
+
+    format_version: int = CATALOG_FORMAT_VERSION
+    position: Position
+    after_revision: int
+    records: dict[str, Record]
+
+
+class Catalog:
+    def __init__(self, path: Path, initial_members: Sequence[Member]) -> None:
+        self._path = path
+        self._records: dict[str, Record] = {}
+        self.position: Position = (0, 0)
+        self.changed = Signal()
+        self.members = {member.node_id: member for member in initial_members}
+        self.part_types: dict[str, PartType] = {}
+        self.heads: dict[str, Head] = {}
+        self.demands: dict[str, dict[str, float]] = {}
+        self.revoked_ids: set[str] = set()
+        if (content := read_checked_file(path)) is not None:
+            update = msgspec.json.decode(content, type=CatalogUpdate)
+            check_format_version(update.format_version, CATALOG_FORMAT_VERSION, str(path))
+            self.apply_update(update)
+        self._saved_position = self.position
+
+    @property
+    def has_members_record(self) -> bool:
+        return keys.MEMBERS in self._records
+
+    def list_members(self) -> list[Member]:
+        return list(self.members.values())
+
+    def list_voters(self) -> list[Member]:
+        return [m for m in self.members.values() if m.voting and m.group is not None]
+
+    def list_group(self, group: str | None) -> list[Member]:
+        return [m for m in self.members.values() if group is not None and m.group == group]
+
+    def create_update(self, known: Position) -> CatalogUpdate | None:
+        """Return what a node at position `known` lacks."""
+        if known >= self.position:
+            return None
+        after = known[1] if known[0] == self.position[0] else 0
+        records = {key: record for key, record in self._records.items() if record.revision > after}
+        return CatalogUpdate(position=self.position, after_revision=after, records=records)
+
+    def apply_snapshot(self, records: Mapping[str, Record]) -> None:
+        """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
+        snapshot = {key: record for key, record in records.items() if key.startswith(keys.CATALOG)}
+        epoch = int(snapshot[keys.EPOCH].value) if keys.EPOCH in snapshot else 0
+        revision = max((record.revision for record in snapshot.values()), default=0)
+        self.apply_update(
+            CatalogUpdate(position=(epoch, revision), after_revision=0, records=snapshot)
+        )
+
+    def apply_update(self, update: CatalogUpdate | None) -> None:
+        if update is None or update.position <= self.position:
+            return
+        if update.after_revision == 0:
+            self._records = dict(update.records)
+        elif update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
+            self._records.update(update.records)
+        else:
+            return
+        self.position = update.position
+        if self.has_members_record:
+            members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
+            self.members = {member.node_id: member for member in members}
+        self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
+        self.heads = self._decode_prefix(keys.HEADS, Head)
+        self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
+        self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
+        self.changed.notify()
+
+    def _decode_prefix(self, prefix: str, value_type: type[T]) -> dict[str, T]:
+        return {
+            key.removeprefix(prefix): msgspec.json.decode(record.value, type=value_type)
+            for key, record in self._records.items()
+            if key.startswith(prefix)
+        }
+
+    async def save_catalog(self) -> None:
+        if self._saved_position != (position := self.position):
+            content = msgspec.json.encode(self.create_update((0, 0)))
+            await asyncio.to_thread(write_checked_file, self._path, content)
+            self._saved_position = position

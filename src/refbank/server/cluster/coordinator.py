@@ -1,0 +1,132 @@
+"""Authoritative reads and writes of the metadata store, and keeping the catalog current."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
+from refbank.server.cluster.peers import NodeState, Peers
+from refbank.server.concurrency import start_background_task
+from refbank.storage.metadata import MetadataStore, TransactionResult
+
+_PING_TIMEOUT_SECONDS = 3.0
+_ANNOUNCEMENT_WAIT_SECONDS = 1.0
+
+
+class Coordinator:
+    def __init__(
+        self, catalog: Catalog, peers: Peers, store: MetadataStore | None, *, store_has_quorum: bool
+    ) -> None:
+        """`store` is None without the storage role. SQLite has no quorum of its own."""
+        self.catalog, self.peers, self._store = catalog, peers, store
+        self._store_has_quorum = store_has_quorum
+        self._polled_revision = -1
+
+    @property
+    def store(self) -> MetadataStore:
+        if self._store is None:
+            raise UnavailableError(f"node {self.peers.member.node_id} has no storage role")
+        return self._store
+
+    async def transact(self, **arguments: Any) -> TransactionResult:
+        """Like `MetadataStore.transact`; always requires a live majority of the voting nodes."""
+        if not self._store_has_quorum:
+            await self._require_live_majority()
+        return await self.store.transact(**arguments)
+
+    async def _require_live_majority(self) -> None:
+        async def check_admitted(member: Member) -> bool:
+            try:
+                body = await self.peers.call_peer(
+                    member, "GET", "/internal/state", timeout_seconds=_PING_TIMEOUT_SECONDS
+                )
+            except RefbankError:
+                return False
+            return msgspec.json.decode(body, type=NodeState).admitted
+
+        voters = self.catalog.list_voters()
+        checks = [start_background_task(check_admitted(voter), "a ping") for voter in voters]
+        admitted_count = 0
+        for check in asyncio.as_completed(checks):
+            admitted_count += await check
+            if 2 * admitted_count > len(voters):
+                return
+        raise UnavailableError(f"no quorum: {admitted_count} of {len(voters)} voting nodes are up")
+
+    async def write_catalog(
+        self,
+        conditions: Mapping[str, int | bytes],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str] = (),
+        recipients: Iterable[Member] | None = None,
+    ) -> TransactionResult:
+        """Run a transaction that changes the catalog, and tell `recipients` (default: all)."""
+        position = self.catalog.position
+        result = await self.transact(
+            conditions=conditions,
+            puts={**puts, keys.CATALOG_CHANGED: b"1"},
+            deletes=deletes,
+            reads=[keys.CATALOG],
+        )
+        self.catalog.apply_snapshot(result.records)
+        await self.announce_changes(position, recipients)
+        return result
+
+    async def announce_changes(
+        self, position: Position, recipients: Iterable[Member] | None = None
+    ) -> None:
+        """Push the changes after `position`. A node that misses them gets them by heartbeat."""
+
+        async def send_update(member: Member) -> None:
+            with contextlib.suppress(RefbankError):
+                await self.peers.call_peer(member, "POST", "/internal/catalog", message=update)
+
+        if (update := self.catalog.create_update(position)) is not None:
+            tasks = [
+                start_background_task(send_update(member), "an announcement")
+                for member in (self.catalog.list_members() if recipients is None else recipients)
+                if self.peers.get_state(member)
+            ]
+            if tasks:
+                await asyncio.wait(tasks, timeout=_ANNOUNCEMENT_WAIT_SECONDS)
+
+    async def refresh_catalog(self) -> None:
+        """Bring the catalog up to date with a quorum."""
+        if self._store is not None:
+            self.catalog.apply_snapshot((await self.transact(reads=[keys.CATALOG])).records)
+            return
+        for voter in self.peers.list_admitted(self.catalog.list_voters()):
+            with contextlib.suppress(UnavailableError):
+                body = await self.peers.call_peer(voter, "GET", "/internal/catalog")
+                self.catalog.apply_update(msgspec.json.decode(body, type=CatalogUpdate | None))
+                return
+        raise UnavailableError("no quorum: no voting node could read the catalog")
+
+    async def poll_catalog(self, changed_revision: int) -> None:
+        """Reread the catalog if CATALOG_CHANGED has a new revision; seed the members at first."""
+        if changed_revision != self._polled_revision:
+            result = await self.store.read_cached([keys.CATALOG, keys.CATALOG_CHANGED])
+            self.catalog.apply_snapshot(result.records)
+            marker = result.records.get(keys.CATALOG_CHANGED)
+            self._polled_revision = marker.revision if marker else 0
+        if not self.catalog.has_members_record:
+            members = msgspec.json.encode(self.catalog.list_members())
+            await self.write_catalog({keys.MEMBERS: 0}, {keys.MEMBERS: members})
+
+    async def find_part_type(self, name: str) -> PartType:
+        """Return a part type from the catalog. Only its absence needs a quorum."""
+        if name not in self.catalog.part_types:
+            validate_name(name, "part_type")
+            await self.refresh_catalog()
+            if name not in self.catalog.part_types:
+                raise NotFoundError(f"part_type={name!r} does not exist")
+        return self.catalog.part_types[name]

@@ -1,0 +1,41 @@
+"""Every key of the metadata store.
+
+Keys below `catalog/` are small, are never deleted, and reach every node through heartbeats. Each
+write to one also writes CATALOG_CHANGED, which the voting nodes poll.
+"""
+
+CATALOG = "catalog/"
+CATALOG_CHANGED = "catalog-changed"
+EPOCH = "catalog/epoch"  # raised by disaster recovery, after which revisions may be lower
+MEMBERS = "catalog/members"
+PART_TYPES = "catalog/part-types/"
+HEADS = "catalog/heads/"
+DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
+REVOCATIONS = "catalog/revocations/"
+
+CREDENTIALS = "credentials/"
+
+TAILS = "tail/"
+PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit
+LEASES = "leases/"
+HOLDS = "holds/"  # while present, the part type's tail does not grow
+
+
+def format_tail_prefix(part_type: str) -> str:
+    return f"{TAILS}{part_type}/"
+
+
+def format_entry_prefix(part_type: str) -> str:
+    return f"{TAILS}{part_type}/entries/"
+
+
+def format_contribution_key(part_type: str, contribution_id: str) -> str:
+    return f"{format_entry_prefix(part_type)}contribution/{contribution_id}"
+
+
+def format_retraction_key(part_type: str, contribution_id: str) -> str:
+    return f"{format_entry_prefix(part_type)}retraction/{contribution_id}"
+
+
+def format_sequence_key(part_type: str, station_id: str, sequence: int) -> str:
+    return f"{format_tail_prefix(part_type)}sequences/{station_id}/{sequence}"

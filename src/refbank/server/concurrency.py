@@ -1,0 +1,103 @@
+"""Small asyncio building blocks of the node."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
+
+from refbank.errors import UnavailableError
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+_background_tasks: set[asyncio.Task[Any]] = set()
+
+
+def log_failure(activity: str, error: BaseException) -> None:
+    """Log an operating error in one line, and a programming error with its traceback."""
+    if isinstance(error, UnavailableError | OSError):
+        logger.info("%s failed: %s", activity, error)
+    else:
+        logger.error("%s failed", activity, exc_info=error)
+
+
+def start_background_task(coroutine: Coroutine[Any, Any, T], activity: str) -> asyncio.Task[T]:
+    """Start a task that runs to its end even if nobody awaits it."""
+
+    def finish_task(task: asyncio.Task[T]) -> None:
+        _background_tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            log_failure(activity, error)
+
+    task = asyncio.create_task(coroutine)
+    _background_tasks.add(task)
+    task.add_done_callback(finish_task)
+    return task
+
+
+class Signal:
+    """Counts notifications, so that a waiter cannot miss one that arrives while it works."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self.count += 1
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait_after(self, count: int, timeout_seconds: float) -> None:
+        """Return once `self.count` exceeds `count`, or after the timeout."""
+        if self.count == count:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await self._event.wait()
+
+    async def wait_until(self, condition: Callable[[], object], timeout_seconds: float) -> None:
+        """Return once `condition`, checked at each notification, holds, or after the timeout."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not condition():
+                    await self._event.wait()
+
+
+async def run_periodically(
+    step: Callable[[], Awaitable[object]], interval_seconds: float, signal: Signal | None = None
+) -> None:
+    """Run `step` forever: after each interval, and early when `signal` is notified."""
+    signal = signal or Signal()
+    last_message = None
+    while True:
+        count = signal.count
+        try:
+            await step()
+            last_message = None
+        except Exception as error:
+            if str(error) != last_message:
+                log_failure(getattr(step, "__name__", "a periodic step"), error)
+            last_message = str(error)
+        await signal.wait_after(count, interval_seconds)
+
+
+class SingleFlight:
+    """Runs at most one background task for each key; concurrent callers share it."""
+
+    def __init__(self) -> None:
+        self.tasks: dict[str, asyncio.Task[None]] = {}
+
+    def start_task(
+        self, key: str, create_coroutine: Callable[[], Coroutine[Any, Any, None]]
+    ) -> asyncio.Task[None]:
+        async def run_task() -> None:
+            try:
+                await create_coroutine()
+            finally:
+                del self.tasks[key]
+
+        if key not in self.tasks:
+            self.tasks[key] = start_background_task(run_task(), key)
+        return self.tasks[key]

@@ -1,0 +1,1 @@
+"""Durable data of a storage node: ingest, replication, repair and garbage collection."""

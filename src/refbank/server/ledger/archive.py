@@ -1,0 +1,197 @@
+"""One node's copy of one part type's data: replication, catch-up, repair and collection."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from refbank.banks.store import PartTypeStore
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.files import sync_directory
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Member, PartType
+from refbank.protocol.transport import Transport
+from refbank.server.cluster import keys
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.concurrency import Signal
+from refbank.server.ledger.collection import GarbageCollector
+from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.transfers import BlobFetcher
+from refbank.storage.blobs import MissingBlobError
+
+RETAINED_VERSION_COUNT = 3
+_FULL_REPAIR_INTERVAL_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
+    digests: list[str]
+    source_id: str
+    head_version: int  # the head that the writer's transaction is conditional on; 0 for none
+
+
+class Archive:
+    def __init__(
+        self, name: str, store: PartTypeStore, coordinator: Coordinator, transport: Transport
+    ) -> None:
+        self.name, self.store, self._coordinator = name, store, coordinator
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
+        self.collector = GarbageCollector(store.blobs)
+        self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
+        self.version_changed = Signal()
+        self._catch_up_lock = asyncio.Lock()
+        self._repaired_version = 0
+        self.full_repair_due_at = 0.0
+
+    @property
+    def part_type(self) -> PartType:
+        return self._catalog.part_types[self.name]
+
+    def list_group(self) -> list[Member]:
+        return self._catalog.list_group(self.part_type.group)
+
+    @property
+    def is_in_group(self) -> bool:
+        return self._peers.member.group == self.part_type.group
+
+    async def read_manifest(self, digest: str) -> Manifest:
+        return await self.fetcher.read_locally(lambda: self.store.read_manifest(digest))
+
+    # Replication
+
+    async def store_blobs(self, request: StoreRequest) -> None:
+        """Return once the blobs are durable here and this node's copy counts toward a majority."""
+        await self.collector.protect_blobs(request.digests, request.head_version)
+        await self.fetcher.fetch_blobs(request.digests, request.source_id)
+        # A blob that was already present may come from a writer that has not yet synced.
+        await asyncio.to_thread(sync_directory, self.store.blobs.directory)
+        if not self._peers.list_admitted([self._peers.member]):
+            raise UnavailableError("the node is still catching up")
+
+    async def replicate_blobs(
+        self, digests: Sequence[str], head_version: int, *, wait_for_all: bool
+    ) -> None:
+        """Send local blobs to the whole storage group; return once a majority has them."""
+        own_id, group = self._peers.member.node_id, self.list_group()
+        request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
+
+        async def store_on_member(member: Member) -> None:
+            if member.node_id == own_id:
+                await self.store_blobs(request)
+            else:
+                path = f"/internal/part-types/{self.name}/blobs"
+                await self._peers.call_peer(member, "POST", path, message=request)
+
+        await call_until_enough(
+            self._peers,
+            "replication",
+            group,
+            store_on_member,
+            lambda succeeded: 2 * len(succeeded) > len(group),
+            group if wait_for_all else (),
+        )
+
+    # The chain of committed versions
+
+    async def catch_up(self, head: Head | None) -> None:
+        """Extend the history index to `head`, or beyond."""
+        if head is None or head.version <= self.version:
+            return
+        async with self._catch_up_lock:
+            missing: list[Manifest] = []
+            digest: str | None = head.digest
+            while digest is not None:
+                manifest = await self.read_manifest(digest)
+                if manifest.version <= self.version:
+                    break
+                missing.append(manifest)
+                digest = manifest.previous_digest
+            await self.fetcher.fetch_blobs([manifest.ledger for manifest in missing])
+            for manifest in reversed(missing):
+                await self.fetcher.read_locally(
+                    functools.partial(self.store.append_version, manifest)
+                )
+                self.version = manifest.version
+                self.version_changed.notify()
+
+    async def read_head(self) -> Head | None:
+        """Return the head from a quorum, and catch up to it."""
+        result = await self._coordinator.transact(reads=[keys.HEADS + self.name])
+        head = decode_head(result.records, self.name)
+        await self.catch_up(head)
+        return head
+
+    async def find_manifest(self, version: int | None) -> Manifest:
+        """Return a committed manifest. Only the head, or an absent version, needs a quorum."""
+        if version is not None and version > self.version:
+            await self.catch_up(self._catalog.heads.get(self.name))
+        if version is None or version > self.version:
+            head = await self.read_head()
+            if head is None:
+                raise NotFoundError(f"part_type={self.name!r} has an empty bank: no version yet")
+            version = version or head.version
+        digest = await asyncio.to_thread(self.store.history.get_manifest_digest, version)
+        if digest is None:
+            raise NotFoundError(f"part_type={self.name!r} has no version={version}")
+        return await self.read_manifest(digest)
+
+    # Repair and collection
+
+    async def _list_retained_blobs(self) -> set[str]:
+        history, pinned = self.store.history, self.part_type.settings.pinned_versions
+        digests: Iterable[str | None] = await asyncio.to_thread(
+            lambda: [
+                *history.list_manifest_digests(RETAINED_VERSION_COUNT),
+                *map(history.get_manifest_digest, pinned),
+            ]
+        )
+        manifests = [await self.read_manifest(digest) for digest in digests if digest]
+        return {digest for manifest in manifests for digest in manifest.list_recomputable_blobs()}
+
+    async def repair_blobs(self, *, is_complete: bool) -> None:
+        """Fetch what this node lacks: of all versions, or only of those since the last repair."""
+        started_at = time.monotonic()
+        head_key, entry_prefix = keys.HEADS + self.name, keys.format_entry_prefix(self.name)
+        result = await self._coordinator.store.transact(reads=[head_key, entry_prefix])
+        await self.catch_up(decode_head(result.records, self.name))
+        version, after_version = self.version, 0 if is_complete else self._repaired_version
+        permanent = await asyncio.to_thread(self.store.history.list_permanent_blobs, after_version)
+        tail = Tail.decode(result.records, self.name)
+        await self.fetcher.fetch_blobs([*tail.list_blobs(), *permanent])
+        # Recomputable blobs may have left retention on the other nodes; nothing waits for them.
+        with contextlib.suppress(MissingBlobError):
+            await self.fetcher.fetch_blobs(await self._list_retained_blobs())
+        self._repaired_version = version
+        if is_complete:
+            delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
+            self.full_repair_due_at = started_at + max(_FULL_REPAIR_INTERVAL_SECONDS, delay_seconds)
+
+    async def collect_garbage(self) -> None:
+        digests = await asyncio.to_thread(self.store.blobs.list_digests)
+        head = await self.read_head()
+        version = self.version
+        referenced = await self._list_retained_blobs()
+        referenced.update(await asyncio.to_thread(self.store.history.list_permanent_blobs))
+        await self.collector.delete_unreferenced(
+            set(digests) - referenced, head.version if head else 0, version
+        )
+
+    async def maintain_archive(self) -> None:
+        head = self._catalog.heads.get(self.name)
+        await self.catch_up(head)
+        is_due = time.monotonic() >= self.full_repair_due_at
+        if is_due or self._repaired_version < self.version:
+            # Collection comes first: it may free the space that the repair needs.
+            if is_due or self.collector.is_due:
+                await self.collect_garbage()
+            await self.repair_blobs(is_complete=is_due)

@@ -1,0 +1,54 @@
+"""Deletes unreferenced blobs without racing an upload or a merge, and without clocks.
+
+Every write of a blob belongs to a transaction that is conditional on one head version H. If the
+transaction succeeds, the next version after H references the blob. So once a node has indexed a
+version above H, a blob that nothing references is garbage. Queries read from memory.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Iterable
+
+from refbank.storage.blobs import BlobStore
+
+_MIN_INTERVAL_SECONDS = 2.0
+
+
+class GarbageCollector:
+    def __init__(self, blobs: BlobStore) -> None:
+        self._blobs = blobs
+        self._lock = asyncio.Lock()
+        self._head_versions: dict[str, int] = {}  # the highest H of any write of each blob
+        self._startup_version: int | None = None  # bounds H for writes before this process
+        self._due_at = 0.0
+
+    @property
+    def is_due(self) -> bool:
+        return time.monotonic() >= self._due_at
+
+    async def protect_blobs(self, digests: Iterable[str], head_version: int) -> None:
+        """Keep the blobs until a version above `head_version` shows whether they are used."""
+        async with self._lock:
+            for digest in digests:
+                self._head_versions[digest] = max(head_version, self._head_versions.get(digest, 0))
+
+    async def delete_unreferenced(
+        self, unreferenced: set[str], head_version: int, indexed_version: int
+    ) -> None:
+        """`unreferenced` was listed before `head_version` was read from a quorum, and no version
+        up to `indexed_version` needs any of it."""
+        if self._startup_version is None:
+            self._startup_version = head_version
+        async with self._lock:
+            for digest in unreferenced:
+                version = self._head_versions.setdefault(digest, head_version)
+                if max(version, self._startup_version) < indexed_version:
+                    await asyncio.to_thread(self._blobs.delete, digest)
+            self._head_versions = {
+                digest: version
+                for digest, version in self._head_versions.items()
+                if version >= indexed_version or self._startup_version >= indexed_version
+            }
+        self._due_at = time.monotonic() + _MIN_INTERVAL_SECONDS

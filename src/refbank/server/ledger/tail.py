@@ -1,0 +1,49 @@
+"""The unpublished end of a part type's ledger, as the metadata store holds it."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.server.cluster import keys
+from refbank.storage.metadata import Record
+
+_ENTRY_DECODER: msgspec.json.Decoder[Contribution | Retraction] = msgspec.json.Decoder(
+    Contribution | Retraction
+)
+
+
+@dataclass(frozen=True)
+class Tail:
+    """Entries in order of acknowledgement. A tail only grows until a commit deletes all of it."""
+
+    contributions: tuple[Contribution, ...] = ()
+    retractions: tuple[Retraction, ...] = ()
+
+    @classmethod
+    def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
+        prefix = keys.format_entry_prefix(part_type)
+        ordered = sorted(
+            (r.revision, r.value) for key, r in records.items() if key.startswith(prefix)
+        )
+        entries = [_ENTRY_DECODER.decode(value) for _, value in ordered]
+        return cls(
+            tuple(entry for entry in entries if isinstance(entry, Contribution)),
+            tuple(entry for entry in entries if isinstance(entry, Retraction)),
+        )
+
+    @property
+    def row_count(self) -> int:
+        return sum(contribution.receipt.row_count for contribution in self.contributions)
+
+    def list_blobs(self) -> list[str]:
+        return [contribution.blob for contribution in self.contributions]
+
+    def subtract(self, earlier: Tail) -> Tail:
+        return Tail(
+            self.contributions[len(earlier.contributions) :],
+            self.retractions[len(earlier.retractions) :],
+        )

@@ -1,0 +1,115 @@
+"""Fetches the blobs of one part type from other nodes."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import closing
+from typing import TypeVar
+
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import Transport
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import rank_members
+from refbank.server.concurrency import SingleFlight
+from refbank.storage.blobs import BlobStore, MissingBlobError
+
+T = TypeVar("T")
+
+_CONCURRENT_TRANSFER_COUNT = 8
+_TRANSFER_TIMEOUT_SECONDS = 3600.0
+_WRITE_BYTES = 2**20
+
+
+class BlobFetcher:
+    def __init__(
+        self, part_type: str, blobs: BlobStore, coordinator: Coordinator, transport: Transport
+    ) -> None:
+        self._part_type, self._blobs, self._transport = part_type, blobs, transport
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._transfers = SingleFlight()
+
+    async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
+        """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
+        missing = await asyncio.to_thread(lambda: [d for d in digests if d not in self._blobs])
+        remaining, errors = iter(missing), []
+
+        async def fetch_remaining() -> None:
+            for digest in remaining:
+                fetch = functools.partial(self._fetch_blob, digest, source_id)
+                try:
+                    await asyncio.shield(self._transfers.start_task(f"fetch of {digest}", fetch))
+                except MissingBlobError as error:
+                    errors.append(error)
+
+        worker_count = min(len(missing), _CONCURRENT_TRANSFER_COUNT)
+        await asyncio.gather(*(fetch_remaining() for _ in range(worker_count)))
+        if errors:
+            raise errors[0]
+
+    async def run_with_blobs(
+        self, operation: Callable[[], Awaitable[T]], source_id: str | None = None
+    ) -> T:
+        """Run `operation`; whenever it finds a blob missing or corrupt, fetch that and repeat."""
+        fetched: set[str] = set()
+        while True:
+            try:
+                return await operation()
+            except MissingBlobError as error:
+                if error.digest in fetched:
+                    raise
+                fetched.add(error.digest)
+                await self.fetch_blobs([error.digest], source_id)
+
+    async def read_locally(self, function: Callable[[], T]) -> T:
+        """Like `run_with_blobs`, for a blocking function, which runs in a thread."""
+        return await self.run_with_blobs(lambda: asyncio.to_thread(function))
+
+    def _list_sources(self, digest: str, source_id: str | None) -> list[tuple[Member, bool]]:
+        """Return the nodes to ask, each with whether it should fetch the blob on our behalf."""
+        own, part_type = self._peers.member, self._catalog.part_types.get(self._part_type)
+        group = self._catalog.list_group(part_type.group if part_type else None)
+        named = [m for m in self._catalog.list_members() if m.node_id == source_id]
+        holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
+        holders.sort(key=lambda member: self._peers.get_state(member) is None)
+        sources = [(member, False) for member in holders if member.node_id != own.node_id]
+        # In a plant, one node fetches each blob over the WAN link and passes it on.
+        if all(member.site != own.site for member in group):
+            plant = [m for m in self._catalog.list_members() if m.site == own.site and m.scoring]
+            for relay in rank_members(filter(self._peers.get_state, plant), self._part_type)[:1]:
+                if relay.node_id != own.node_id:
+                    sources.insert(0, (relay, True))
+        return sources
+
+    async def _fetch_blob(self, digest: str, source_id: str | None) -> None:
+        for member, is_relay in self._list_sources(digest, source_id):
+            if digest in self._blobs:
+                return None
+            try:
+                return await self._peers.watch_call(
+                    member, self._download(member, digest, is_relay)
+                )
+            except (UnavailableError, NotFoundError):
+                continue
+        raise MissingBlobError(digest)
+
+    async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
+        async with self._transport.open_response(
+            member.url,
+            "GET",
+            f"/internal/part-types/{self._part_type}/blobs/{digest}",
+            query={"relay": int(is_relay)},
+            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+            idle_timeout_seconds=None if is_relay else 60.0,
+        ) as response:
+            with closing(await asyncio.to_thread(self._blobs.create_writer)) as writer:
+                buffer = bytearray()
+                async for chunk in response.content.iter_any():
+                    buffer += chunk
+                    if len(buffer) >= _WRITE_BYTES:
+                        await asyncio.to_thread(writer.write, memoryview(buffer))
+                        buffer = bytearray()
+                await asyncio.to_thread(writer.write, memoryview(buffer))
+                await asyncio.to_thread(writer.commit, digest)

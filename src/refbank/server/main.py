@@ -1,0 +1,102 @@
+"""The node process: `python -m refbank.server.main CONFIG`, or `refbank node`."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import gc
+import os
+import platform
+import resource
+import signal
+import ssl
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import uvloop
+from aiohttp import web
+
+from refbank.errors import InvalidInputError
+from refbank.files import create_directory
+from refbank.server.api.application import create_application
+from refbank.server.config import NodeConfig, read_node_config
+from refbank.server.logs import configure_logging
+from refbank.server.node import Node
+
+_DRAIN_SECONDS = 1.0
+_IO_THREAD_COUNT = 64
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def _configure_process() -> None:
+    os.umask(0o077)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    if platform.libc_ver()[0] == "glibc":
+        # Request buffers are then reused instead of being mapped and zeroed for each request.
+        libc = ctypes.CDLL(None)
+        libc.mallopt(_M_MMAP_THRESHOLD, 16 * 2**20)
+        libc.mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
+    # A scoring thread needs the GIL between kernels; the default would make it wait 5 ms.
+    sys.setswitchinterval(0.0005)
+
+
+def _lock_data_directory(directory: Path) -> None:
+    """Hold an exclusive lock until this process exits."""
+    create_directory(directory)
+    try:
+        fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise InvalidInputError(f"another node is using data_directory={directory}") from None
+
+
+async def _serve(config: NodeConfig) -> None:
+    loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
+    loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, stop_requested.set)
+    node, url, ssl_context = Node(config), urlsplit(config.member.url), None
+    if url.scheme == "https":
+        ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        ssl_context.load_cert_chain(config.certificate, config.private_key)
+    runner = web.AppRunner(
+        create_application(node),
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        read_bufsize=2**20,
+        shutdown_timeout=1.0,
+    )
+    await runner.setup()
+    await web.TCPSite(
+        runner, config.listen_host, url.port, ssl_context=ssl_context, backlog=4096
+    ).start()
+    gc.freeze()
+    running = asyncio.create_task(node.run())
+    running.add_done_callback(lambda _: stop_requested.set())
+    await stop_requested.wait()
+    node.is_draining = True
+    node.peers.own_state_changed.notify()
+    await asyncio.sleep(_DRAIN_SECONDS)
+    await runner.cleanup()
+    running.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await running
+
+
+def run_node(config_path: Path) -> None:
+    """Run a node until SIGTERM or SIGINT."""
+    config = read_node_config(config_path)
+    configure_logging(config.node_id)
+    _configure_process()
+    _lock_data_directory(config.data_directory)
+    uvloop.run(_serve(config))
+
+
+if __name__ == "__main__":
+    run_node(Path(sys.argv[1]))

@@ -1,0 +1,1 @@
+"""Turns the ledger tail into committed versions."""

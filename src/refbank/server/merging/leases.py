@@ -1,0 +1,60 @@
+"""The merge lease of a part type. No clock is compared between nodes.
+
+The holder rewrites the key to renew it. Another node that sees no new revision for
+LEASE_SECONDS replaces it by compare-and-swap. Every write of the merger is conditional on its
+token, so a holder that wakes from a pause can change nothing.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import secrets
+
+from refbank.errors import UnavailableError
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.storage.metadata import Record
+
+LEASE_SECONDS = 7.0
+_RENEWAL_INTERVAL_SECONDS = 1.5
+
+
+class LeaseLostError(UnavailableError):
+    """Another node has taken over the merge."""
+
+
+def get_holder_id(lease: Record) -> str:
+    return lease.value.decode().partition("/")[0]
+
+
+class Lease:
+    def __init__(self, coordinator: Coordinator, part_type: str) -> None:
+        self._coordinator = coordinator
+        self.owned_keys = (keys.LEASES + part_type, keys.HOLDS + part_type)
+        token = f"{coordinator.peers.member.node_id}/{secrets.token_hex(8)}".encode()
+        self.condition = {self.owned_keys[0]: token}
+
+    async def acquire(self, replaced: Record | None) -> bool:
+        """Take the lease if it is still `replaced`, and end the previous holder's hold."""
+        lease_key, hold_key = self.owned_keys
+        result = await self._coordinator.transact(
+            conditions={lease_key: replaced.revision if replaced else 0},
+            puts=self.condition,
+            deletes=[hold_key],
+        )
+        return result.succeeded
+
+    async def renew_until_lost(self) -> None:
+        while True:
+            await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                result = await self._coordinator.transact(
+                    conditions=self.condition, puts=self.condition
+                )
+                if not result.succeeded:
+                    return
+
+    async def release(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._coordinator.transact(conditions=self.condition, deletes=self.owned_keys)

@@ -1,0 +1,47 @@
+"""A merge worker process: runs pickled calls from its parent node, at a low priority."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import pkgutil
+import sys
+import threading
+import time
+import traceback
+
+from refbank.errors import RefbankError
+from refbank.storage.blobs import MissingBlobError
+
+# Low enough that scoring threads preempt it; not so low that a busy machine misses P5.
+_NICENESS = 12
+
+
+def _exit_with_parent(parent_id: int) -> None:
+    while os.getppid() == parent_id:
+        time.sleep(0.5)
+    os._exit(1)
+
+
+def main() -> None:
+    os.nice(_NICENESS)
+    threading.Thread(target=_exit_with_parent, args=(int(sys.argv[1]),), daemon=True).start()
+    replies = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    while size := sys.stdin.buffer.read(8):
+        function_name, arguments, options = pickle.loads(
+            sys.stdin.buffer.read(int.from_bytes(size, "little"))
+        )
+        try:
+            result = pkgutil.resolve_name(function_name)(*arguments, **options)
+        except (MissingBlobError, OSError) as error:
+            result = error
+        except Exception:
+            result = RefbankError(f"{function_name} failed: {traceback.format_exc()}")
+        reply = pickle.dumps(result)
+        replies.write(len(reply).to_bytes(8, "little") + reply)
+        replies.flush()
+
+
+if __name__ == "__main__":
+    main()

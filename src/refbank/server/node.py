@@ -1,0 +1,145 @@
+"""Assembles the components of one node and runs their loops."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+
+import psutil
+
+from refbank.files import create_directory
+from refbank.protocol.credentials import issue_credential
+from refbank.protocol.transport import Transport
+from refbank.search import compile_kernels
+from refbank.server.admission import Admission, open_metadata_store
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
+from refbank.server.concurrency import run_periodically
+from refbank.server.config import NodeConfig
+from refbank.server.ledger.archives import Archives
+from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.merging.publication import MergeServices
+from refbank.server.merging.scheduler import MergeScheduler
+from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.merging.workers import WorkerPool
+from refbank.server.reporting import Reporter
+from refbank.server.scoring.executor import ScoringExecutor
+from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.placement import Placement
+from refbank.server.scoring.service import ScoringService
+
+logger = logging.getLogger(__name__)
+
+
+def count_available_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+class Node:
+    def __init__(self, config: NodeConfig) -> None:
+        self.config, self.cluster_secret = config, config.read_secret()
+        self.is_draining = False
+        self._has_kernels = False
+        core_count = count_available_cores()
+        merge_thread_count = config.merge_thread_count or core_count
+        self._shard_memory_bytes = config.shard_memory_bytes or psutil.virtual_memory().total // 2
+        create_directory(config.data_directory)
+
+        token = issue_credential(self.cluster_secret, "node", config.node_id).token
+        self.transport = Transport(token, config.ca_certificate)
+        self.catalog = Catalog(config.data_directory / "catalog", config.members)
+        self.peers = Peers(config.member, self.catalog, self.transport, self.get_state)
+        has_storage = config.member.group is not None
+        self._store = (
+            open_metadata_store(config, self.catalog.list_members) if has_storage else None
+        )
+        self.coordinator = Coordinator(
+            self.catalog, self.peers, self._store, store_has_quorum=config.metadata == "etcd"
+        )
+        self.archives = Archives(
+            config.data_directory / "part-types", self.coordinator, self.transport
+        )
+        self.admission = self._store and Admission(
+            config,
+            self.transport,
+            self._store,
+            self.catalog.list_members,
+            self.archives.repair_all_blobs,
+        )
+
+        placement = Placement(self.catalog, self.peers)
+        self.host = ShardHost(
+            self.catalog, self.peers, placement, self.archives, merge_thread_count
+        )
+        executor = ScoringExecutor(config.scoring_thread_count or core_count)
+        self.scoring = ScoringService(
+            self.coordinator, self.transport, placement, self.host, executor
+        )
+        self.reporter = Reporter(self.coordinator, self.scoring)
+
+        self.backlog, self._workers = Backlog(self.coordinator), WorkerPool()
+        self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
+        services = MergeServices(
+            self.coordinator, placement, self._workers, self.tree_runner, merge_thread_count
+        )
+        self._scheduler = MergeScheduler(services, self.archives, self.backlog)
+
+    @property
+    def is_admitted(self) -> bool:
+        return self.admission.is_admitted if self.admission else self.peers.has_completed_round
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether it may answer: it has heard from its reachable peers, and is not stale."""
+        is_current = self.admission is None or self.admission.can_score
+        return is_current and self._has_kernels and self.peers.has_completed_round
+
+    def get_state(self) -> NodeState:
+        return NodeState(
+            node_id=self.config.node_id,
+            admitted=self.is_admitted,
+            can_score=self.is_ready and not self.is_draining,
+            core_count=self.scoring.executor.thread_count,
+            shard_memory_bytes=self._shard_memory_bytes,
+            loaded=self.host.list_loaded_shards(),
+        )
+
+    async def _compile_kernels(self) -> None:
+        await asyncio.to_thread(compile_kernels)
+        self._has_kernels = True
+        self.peers.own_state_changed.notify()
+        logger.info("kernels are compiled")
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        peers, changed = self.peers, self.catalog.changed
+        loops = [
+            self._compile_kernels(),
+            run_periodically(
+                peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
+            ),
+            run_periodically(self.catalog.save_catalog, 5.0, changed),
+            run_periodically(self.host.update_shards, 0.5, changed),
+            run_periodically(self.archives.scrub_blobs, 20.0),
+        ]
+        if self.admission is not None:
+            loops += [
+                self.admission.run(),
+                run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
+                run_periodically(self.archives.maintain_archives, 2.0, changed),
+                run_periodically(self._workers.stop_idle_workers, 10.0),
+                run_periodically(self.reporter.publish_demands, 3.0),
+            ]
+        try:
+            async with asyncio.TaskGroup() as group:
+                for loop in loops:
+                    group.create_task(loop)
+        finally:
+            await self._workers.stop_idle_workers(0.0)
+            await self.transport.close()
+            if self._store is not None:
+                await self._store.close()

@@ -1,0 +1,148 @@
+"""Gathers every node's statistics: for the cluster status, and to size replica sets."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections import Counter, defaultdict
+
+import msgspec
+import psutil
+
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, PartTypeStatus
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import rank_members
+from refbank.server.ledger.tail import Tail
+from refbank.server.scoring.service import ScoringService
+from refbank.server.scoring.statistics import ScoringLoad
+
+_REPORT_TIMEOUT_SECONDS = 2.0
+_MIN_DEMAND_CHANGE_CORES = 0.2
+_DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
+
+
+class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
+    loads: dict[str, ScoringLoad] = {}
+    cpu_seconds: float = 0.0
+    resident_bytes: int = 0
+
+
+def measure_processes() -> tuple[float, int]:
+    """Return the CPU seconds and resident bytes of this process and all of its children."""
+    cpu_seconds, resident_bytes = 0.0, 0
+    for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            cpu_seconds += sum(process.cpu_times()[:4])  # with children that have exited
+            resident_bytes += process.memory_info().rss
+    return cpu_seconds, resident_bytes
+
+
+class Reporter:
+    def __init__(self, coordinator: Coordinator, scoring: ScoringService) -> None:
+        self._coordinator, self._scoring = coordinator, scoring
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._demand_confirmed_at: dict[tuple[str, str], float] = defaultdict(time.monotonic)
+
+    async def create_report(self, *, with_processes: bool) -> NodeReport:
+        usage = await asyncio.to_thread(measure_processes) if with_processes else (0.0, 0)
+        loads = self._scoring.statistics.summarize_loads()
+        return NodeReport(loads=loads, cpu_seconds=usage[0], resident_bytes=usage[1])
+
+    async def _gather_reports(self, *, with_processes: bool) -> dict[Member, NodeReport]:
+        async def request_report(member: Member) -> NodeReport:
+            state = self._peers.get_state(member)
+            if state is not None and (with_processes or state.loaded):
+                with contextlib.suppress(RefbankError):
+                    body = await self._peers.call_peer(
+                        member,
+                        "GET",
+                        "/internal/report",
+                        query={"processes": int(with_processes)},
+                        timeout_seconds=_REPORT_TIMEOUT_SECONDS,
+                    )
+                    return msgspec.json.decode(body, type=NodeReport)
+            return NodeReport()
+
+        members = self._catalog.list_members()
+        return dict(zip(members, await asyncio.gather(*map(request_report, members)), strict=True))
+
+    async def _read_tails(self) -> dict[str, Tail] | None:
+        """Return each part type's tail from a quorum, or None without one."""
+        try:
+            async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
+                result = await self._coordinator.transact(reads=[keys.CATALOG, keys.TAILS])
+        except (UnavailableError, TimeoutError):
+            return None
+        self._catalog.apply_snapshot(result.records)
+        return {name: Tail.decode(result.records, name) for name in self._catalog.part_types}
+
+    async def create_status(self) -> ClusterStatus:
+        reports, tails = await asyncio.gather(
+            self._gather_reports(with_processes=True), self._read_tails()
+        )
+        nodes = []
+        for member, report in reports.items():
+            state = self._peers.get_state(member)
+            nodes.append(
+                NodeStatus(
+                    member=member,
+                    live=state is not None,
+                    admitted=state is not None and state.admitted,
+                    loaded_shards={k: v.shards for k, v in state.loaded.items()} if state else {},
+                    cpu_seconds=report.cpu_seconds,
+                    resident_bytes=report.resident_bytes,
+                )
+            )
+        part_types = []
+        for name, part_type in sorted(self._catalog.part_types.items()):
+            head = self._catalog.heads.get(name)
+            pending = None if tails is None else tails.get(name, Tail()).contributions
+            loads = [report.loads[name] for report in reports.values() if name in report.loads]
+            counts = Counter(shard for node in nodes for shard in node.loaded_shards.get(name, ()))
+            part_types.append(
+                PartTypeStatus(
+                    part_type=part_type,
+                    version=head.version if head else 0,
+                    row_count=head.row_count if head else 0,
+                    coverage_radius=head.coverage_radius if head else None,
+                    published_at=head.published_at if head else None,
+                    pending_count=None if pending is None else len(pending),
+                    oldest_pending_at=pending[0].receipt.acknowledged_at if pending else None,
+                    live_replica_count=min(counts[s] for s in range(part_type.shard_count)),
+                    parts_per_second=sum(load.parts_per_second for load in loads),
+                    latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),
+                )
+            )
+        return ClusterStatus(
+            has_quorum=tails is not None, nodes=tuple(nodes), part_types=tuple(part_types)
+        )
+
+    async def publish_demands(self) -> None:
+        """On one voting node: record the cores that each part type uses, if that has changed."""
+        voters = rank_members(self._peers.list_admitted(self._catalog.list_voters()), "demands")
+        if voters[:1] != [self._peers.member]:
+            return
+        pools, now = self._scoring.placement.get_pools(), time.monotonic()
+        measured: defaultdict[tuple[str, str], float] = defaultdict(float)
+        for member, report in (await self._gather_reports(with_processes=False)).items():
+            for name, load in report.loads.items():
+                measured[name, pools[member]] += load.core_count
+        changes: dict[str, dict[str, float]] = {}
+        recorded_keys = {
+            (n, pool) for n, by_pool in self._catalog.demands.items() for pool in by_pool
+        }
+        for name, pool in recorded_keys | measured.keys():
+            recorded, cores = self._catalog.demands.get(name, {}), measured[name, pool]
+            previous = recorded.get(pool, 0.0)
+            if cores > previous / 2 - _MIN_DEMAND_CHANGE_CORES:
+                self._demand_confirmed_at[name, pool] = now
+            has_decayed = now - self._demand_confirmed_at[name, pool] > _DEMAND_DECAY_SECONDS
+            if cores > 1.3 * previous + _MIN_DEMAND_CHANGE_CORES or has_decayed:
+                changes.setdefault(name, dict(recorded))[pool] = round(cores, 2)
+        if puts := {
+            keys.DEMANDS + n: msgspec.json.encode(v) for n, v in list(changes.items())[:64]
+        }:
+            await self._coordinator.write_catalog({}, puts)

@@ -1,0 +1,1 @@
+"""Shard placement, loaded versions and the scoring queue."""

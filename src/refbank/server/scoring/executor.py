@@ -1,0 +1,88 @@
+"""The bounded queue and the threads that run exact searches."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from refbank.errors import OverloadedError
+from refbank.search import ExactIndex, search_indexes
+from refbank.vectors import Distances, VectorIds, Vectors
+
+# Long enough for cameras that trigger together; a longer wait is worth less than a refusal.
+MAX_QUEUE_SECONDS = 0.25
+_THREAD_SLICE_SECONDS = 0.025  # a longer search is split over idle threads
+_INITIAL_SECONDS_PER_PATCH = 2e-5
+_UTILIZATION_WINDOW_SECONDS = 1.0
+
+
+class ScoringExecutor:
+    """Use it from the event loop only."""
+
+    def __init__(self, thread_count: int) -> None:
+        self.thread_count = thread_count
+        self._threads = ThreadPoolExecutor(thread_count, "scoring")
+        self._claimed_thread_count = 0  # by running and queued searches
+        self._pending_seconds = 0.0
+        self._seconds_per_patch: dict[object, float] = {}
+        self._utilization, self._utilization_at = 0.0, time.monotonic()
+
+    def get_utilization(self) -> float:
+        """Return the recent share of thread time that searches used."""
+        age_seconds = time.monotonic() - self._utilization_at
+        return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
+
+    def check_capacity(self) -> None:
+        queued_count = self._claimed_thread_count - self.thread_count
+        wait_seconds = self._pending_seconds / self.thread_count
+        if queued_count >= self.thread_count and wait_seconds > MAX_QUEUE_SECONDS:
+            raise OverloadedError(
+                f"the scoring queue holds {wait_seconds:.2f} s of work; the limit is "
+                f"{MAX_QUEUE_SECONDS} s"
+            )
+
+    async def search_patches(
+        self,
+        part_type: str,
+        indexes: Sequence[ExactIndex],
+        patches: Vectors,
+        upper_bounds: Distances | None,
+        top_count: int | None,
+    ) -> tuple[Distances, VectorIds, float]:
+        """Return the distances, the vector IDs and the thread-seconds that the search took."""
+        self.check_capacity()
+        workload = (part_type, top_count is None, upper_bounds is None, len(patches).bit_length())
+        seconds_per_patch = self._seconds_per_patch.get(workload, _INITIAL_SECONDS_PER_PATCH)
+        estimated_seconds = seconds_per_patch * len(patches)
+        idle_count = self.thread_count - self._claimed_thread_count
+        thread_count = max(min(int(estimated_seconds / _THREAD_SLICE_SECONDS), idle_count), 1)
+
+        def run_search() -> tuple[Distances, VectorIds, float]:
+            started_at = time.perf_counter()
+            distances, vector_ids = search_indexes(
+                indexes,
+                patches,
+                upper_bounds=upper_bounds,
+                top_count=top_count,
+                thread_count=thread_count,
+            )
+            return distances, vector_ids, (time.perf_counter() - started_at) * thread_count
+
+        self._claimed_thread_count += thread_count
+        self._pending_seconds += estimated_seconds
+        try:
+            result = await asyncio.get_running_loop().run_in_executor(self._threads, run_search)
+        finally:
+            self._claimed_thread_count -= thread_count
+            self._pending_seconds -= estimated_seconds
+        seconds = result[2]
+        step = 0.2 if workload in self._seconds_per_patch else 1.0
+        self._seconds_per_patch[workload] = seconds_per_patch + step * (
+            seconds / max(len(patches), 1) - seconds_per_patch
+        )
+        share = seconds / (self.thread_count * _UTILIZATION_WINDOW_SECONDS)
+        self._utilization, self._utilization_at = self.get_utilization() + share, time.monotonic()
+        return result

@@ -1,0 +1,105 @@
+"""Loads and releases shards so that this node holds what the placement assigns to it."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import time
+
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import LoadedShards, Peers
+from refbank.server.concurrency import SingleFlight
+from refbank.server.ledger.archives import Archives
+from refbank.server.scoring.placement import Placement, StageRequest
+from refbank.server.scoring.replica import BankReplica
+
+# A shard is served until its new replicas have had it this long, which outlasts clients' routes.
+_HANDOVER_SECONDS = 25.0
+_UNROUTED_SECONDS = 12.0  # the last part of that time, in which new routes omit this node
+
+
+class ShardHost:
+    def __init__(
+        self,
+        catalog: Catalog,
+        peers: Peers,
+        placement: Placement,
+        archives: Archives,
+        thread_count: int,
+    ) -> None:
+        self._catalog, self._peers, self._placement = catalog, peers, placement
+        self._archives, self._thread_count = archives, thread_count
+        self.replicas: dict[str, BankReplica] = {}
+        self._updates = SingleFlight()
+        self._surplus_since: dict[str, float] = {}
+        self._assigned: dict[str, tuple[int, ...]] = {}
+
+    async def open_replica(self, name: str) -> BankReplica:
+        archive = await self._archives.open_archive(name)
+        if name not in self.replicas:
+            self.replicas[name] = BankReplica(archive, self._peers, self._thread_count)
+        return self.replicas[name]
+
+    def _get_surplus_seconds(self, name: str) -> float:
+        now = time.monotonic()
+        return now - self._surplus_since.get(name, now)
+
+    def list_loaded_shards(self) -> dict[str, LoadedShards]:
+        """Return what this node advertises in routes."""
+        loaded = {}
+        for name, replica in self.replicas.items():
+            if replica.current is not None:
+                shards = set(replica.current.shards)
+                if self._get_surplus_seconds(name) > _HANDOVER_SECONDS - _UNROUTED_SECONDS:
+                    shards.intersection_update(self._assigned.get(name, ()))
+                if shards:
+                    version = replica.current.manifest.version
+                    loaded[name] = LoadedShards(version, tuple(sorted(shards)))
+        return loaded
+
+    def _list_served_shards(self, name: str) -> set[int]:
+        replica = self.replicas.get(name)
+        current = replica.current.shards if replica and replica.current else ()
+        return {*self._assigned.get(name, ()), *current}
+
+    async def stage_version(self, name: str, request: StageRequest) -> None:
+        replica = await self.open_replica(name)
+        await replica.load_version(
+            request.digest, {*request.shards, *self._list_served_shards(name)}
+        )
+
+    async def _follow_head(self, name: str) -> None:
+        try:
+            replica = await self.open_replica(name)
+            await replica.follow_head(self._catalog.heads[name], self._list_served_shards(name))
+        except Exception:
+            await asyncio.sleep(1.0)
+            raise
+
+    async def update_shards(self) -> None:
+        own = self._peers.member
+        state = self._peers.get_state(own)
+        if state is None or not state.can_score:
+            return
+        plan = self._placement.get_own_plan()
+        self._assigned = {name: shards[own] for name, shards in plan.items() if own in shards}
+        for name, replica in self.replicas.items():
+            assigned = self._assigned.get(name, ())
+            has_surplus = replica.current is not None and replica.current.shards.keys() - assigned
+            if has_surplus and (name not in plan or self._placement.is_loaded(name, plan[name])):
+                self._surplus_since.setdefault(name, time.monotonic())
+            else:
+                self._surplus_since.pop(name, None)
+            if self._get_surplus_seconds(name) > _HANDOVER_SECONDS:
+                replica.release_shards(assigned)
+                if replica.current is None and not replica.archive.is_in_group:
+                    self._updates.start_task(f"eviction of {name}", replica.delete_cached_blobs)
+        for name, head in self._catalog.heads.items():
+            if shards := self._list_served_shards(name):
+                if name in self.replicas:
+                    self.replicas[name].adopt_head(head, shards)
+                self._updates.start_task(
+                    f"load of {name}", functools.partial(self._follow_head, name)
+                )
+        for replica in self.replicas.values():
+            replica.unload_unused_versions()

@@ -1,0 +1,108 @@
+"""This node's view of where shards should be and where they are."""
+
+from __future__ import annotations
+
+import msgspec
+
+from refbank.protocol.messages import Member, Replica, Route
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import Peers
+from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
+
+CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
+
+
+class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
+    digest: str
+    shards: tuple[int, ...]
+
+
+class Placement:
+    def __init__(self, catalog: Catalog, peers: Peers) -> None:
+        self._catalog, self._peers = catalog, peers
+        self._plans: dict[str, tuple[object, dict[str, Assignment]]] = {}
+
+    def get_pools(self) -> dict[Member, str]:
+        members = self._catalog.list_members()
+        central_sites = {member.site for member in members if member.group is not None}
+        return {m: CENTRAL_POOL if m.site in central_sites else m.site for m in members}
+
+    def _list_hosts(self, pool: str) -> list[Host]:
+        hosts = [
+            Host(member, state.core_count, state.shard_memory_bytes)
+            for member, member_pool in self.get_pools().items()
+            if member_pool == pool and (state := self._peers.get_state(member)) and state.can_score
+        ]
+        # Storage nodes stand in when no scoring node is left.
+        return [host for host in hosts if host.member.scoring] or hosts
+
+    def get_plan(self, pool: str) -> dict[str, Assignment]:
+        heads, demands = self._catalog.heads, self._catalog.demands
+        hosts = self._list_hosts(pool)
+        pool_demands = [
+            Demand(
+                part_type,
+                heads[name].row_count if name in heads else 0,
+                demands.get(name, {}).get(pool, 0.0),
+            )
+            for name, part_type in sorted(self._catalog.part_types.items())
+            if pool == CENTRAL_POOL or pool in part_type.settings.sites
+        ]
+        inputs = (hosts, [(d.part_type, d.shard_bytes, d.core_count) for d in pool_demands])
+        if pool not in self._plans or self._plans[pool][0] != inputs:
+            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands)))
+        return self._plans[pool][1]
+
+    def get_own_plan(self) -> dict[str, Assignment]:
+        pool = self.get_pools().get(self._peers.member)
+        return {} if pool is None else self.get_plan(pool)
+
+    def get_replicas(self, name: str) -> Assignment:
+        """Return the shards that each node, at any site, should hold."""
+        pools = [CENTRAL_POOL, *self._catalog.part_types[name].settings.sites]
+        return {m: shards for pool in pools for m, shards in self.get_plan(pool)[name].items()}
+
+    def is_loaded(self, name: str, assignment: Assignment) -> bool:
+        """Return whether every node of `assignment` reports all of its shards."""
+        for member, shards in assignment.items():
+            state = self._peers.get_state(member)
+            loaded = state.loaded.get(name) if state else None
+            if loaded is None or not set(shards) <= set(loaded.shards):
+                return False
+        return bool(assignment)
+
+    def list_replicas(self, name: str) -> tuple[Replica, ...]:
+        return tuple(
+            Replica(url=member.url, site=member.site, version=loaded.version, shards=loaded.shards)
+            for member in self._catalog.list_members()
+            if (state := self._peers.get_state(member))
+            and state.can_score
+            and (loaded := state.loaded.get(name))
+        )
+
+    def create_route(self, name: str) -> Route:
+        part_type, head = self._catalog.part_types[name], self._catalog.heads[name]
+        replicas = self.list_replicas(name)
+        return Route(
+            part_type=part_type, version=head.version, digest=head.digest, replicas=replicas
+        )
+
+    async def stage_version(self, name: str, digest: str) -> None:
+        """Load a draft on the replicas, so that it is scoreable the moment it is committed."""
+        replicas, central = self.get_replicas(name), self.get_plan(CENTRAL_POOL)[name]
+        required = {shard for shards in central.values() for shard in shards}
+
+        async def stage_on_member(member: Member) -> None:
+            request = StageRequest(digest=digest, shards=replicas[member])
+            path = f"/internal/part-types/{name}/staged"
+            await self._peers.call_peer(member, "PUT", path, message=request)
+
+        await call_until_enough(
+            self._peers,
+            "staging",
+            list(replicas),
+            stage_on_member,
+            lambda staged: required <= {shard for m in staged for shard in central.get(m, ())},
+            replicas,
+        )

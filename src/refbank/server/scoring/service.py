@@ -1,0 +1,145 @@
+"""Answers score requests from local shards, or as a gateway to other nodes' shards."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+
+from refbank.client.failover import NodeHealth
+from refbank.client.fan_out import PATCHES_PER_PART, FanOut
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.messages import PartType, Route
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.transport import Transport
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.scoring.executor import ScoringExecutor
+from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.placement import Placement
+from refbank.server.scoring.statistics import ScoringStatistics
+from refbank.vectors import Distances, Vectors
+
+_GATEWAY_TIMEOUT_SECONDS = 120.0
+_OLD_VERSION_WAIT_SECONDS = 10.0
+
+
+class NotLoadedError(UnavailableError):
+    """This node does not hold the requested shards of a suitable version."""
+
+
+def check_extractor(part_type: PartType, extractor_id: str | None) -> None:
+    if extractor_id is not None and part_type.extractor_id not in (None, extractor_id):
+        raise InvalidInputError(
+            f"extractor_id={extractor_id!r:.100} differs from {part_type.extractor_id!r}, "
+            f"which part_type={part_type.name!r} records"
+        )
+
+
+class _LocalRoutes:
+    """A gateway's RouteSource: its own view of the cluster, which is always current."""
+
+    def __init__(self, service: ScoringService, name: str) -> None:
+        self._service, self._name = service, name
+
+    def get_route(self) -> Route:
+        return self._service.placement.create_route(self._name)
+
+    def request_refresh(self) -> None:
+        """Heartbeats keep the view current."""
+
+    async def read_version_file(self, version: int, name: str) -> bytes:
+        return await self._service.read_version_file(self._name, version, name)
+
+
+class ScoringService:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        transport: Transport,
+        placement: Placement,
+        host: ShardHost,
+        executor: ScoringExecutor,
+    ) -> None:
+        self._coordinator, self._transport, self._host = coordinator, transport, host
+        self.placement, self.executor = placement, executor
+        self.statistics = ScoringStatistics()
+        self._health = NodeHealth()
+        self._fan_outs: dict[str, FanOut] = {}
+
+    async def find_route(self, name: str) -> Route:
+        catalog = self._coordinator.catalog
+        await self._coordinator.find_part_type(name)
+        if name not in catalog.heads:
+            await self._coordinator.refresh_catalog()
+            if name not in catalog.heads:
+                raise NotFoundError(f"part_type={name!r} has an empty bank: no version yet")
+        return self.placement.create_route(name)
+
+    async def read_version_file(self, name: str, version: int, file_name: str) -> bytes:
+        """Return the encoded "manifest" or "router". A loaded version needs no other node."""
+        replica = await self._host.open_replica(name)
+        archive, manifest = replica.archive, await replica.find_manifest(version)
+        digest = manifest.digest if file_name == "manifest" else manifest.router
+        return bytes(await archive.fetcher.read_locally(lambda: archive.store.blobs.read(digest)))
+
+    async def score_shards(
+        self,
+        part_type: PartType,
+        shards: Sequence[int],
+        query: ScoreQuery,
+        patches: Vectors,
+        upper_bounds: Distances | None = None,
+    ) -> ScoreResult:
+        """Search all of `shards` of one version on this node, or refuse."""
+        started_at, name = time.perf_counter(), part_type.name
+        replica = self._host.replicas.get(name)
+        selected = replica.select_version(query, shards) if replica else None
+        if selected is None:
+            if replica is not None:
+                replica.request_named_version(query, shards)
+            raise NotLoadedError(
+                f"node {self._coordinator.peers.member.node_id} has not loaded shards "
+                f"{list(shards)} of part_type={name!r} for {query}"
+            )
+        manifest, indexes = selected
+        if manifest.row_count == 0:
+            raise NotFoundError(
+                f"version={manifest.version} of part_type={name!r} is an empty bank"
+            )
+        distances, vector_ids, thread_seconds = await self.executor.search_patches(
+            name, indexes, patches, upper_bounds, query.top_count
+        )
+        part_count = len(patches) / PATCHES_PER_PART if upper_bounds is None else 0.0
+        latency_seconds = time.perf_counter() - started_at
+        self.statistics.record_request(name, part_count, thread_seconds, latency_seconds)
+        return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
+
+    async def score_bank(
+        self, part_type: PartType, query: ScoreQuery, patches: Vectors
+    ) -> ScoreResult:
+        """Search every shard: here if all are loaded, otherwise on the replicas."""
+        name = part_type.name
+        with contextlib.suppress(NotLoadedError):
+            return await self.score_shards(part_type, range(part_type.shard_count), query, patches)
+        await self.find_route(name)
+        if name not in self._fan_outs:
+            site = self._coordinator.peers.member.site
+            routes = _LocalRoutes(self, name)
+            self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
+        try:
+            async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):
+                return await self._fan_outs[name].score_patches(patches, query)
+        except TimeoutError:
+            raise UnavailableError(f"no replica of part_type={name!r} answered") from None
+
+    async def score_old_version(
+        self, part_type: PartType, query: ScoreQuery, patches: Vectors
+    ) -> ScoreResult:
+        """Load the whole of `query.version` from this storage node's disk, and search it."""
+        replica = await self._host.open_replica(part_type.name)
+        manifest = await replica.archive.find_manifest(query.version)
+        await asyncio.wait(
+            [replica.request_old_version(manifest)], timeout=_OLD_VERSION_WAIT_SECONDS
+        )
+        return await self.score_shards(part_type, range(part_type.shard_count), query, patches)

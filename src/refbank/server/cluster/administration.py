@@ -39,12 +39,13 @@ async def create_part_type(
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
     shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
-    default = {"shard_count": request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)}
+    resolved = dict(parameters)
+    resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
     while name not in catalog.part_types:
         # The condition on the last change serializes concurrent choices of a group.
         result = await coordinator.transact(reads=[keys.CATALOG, keys.CATALOG_CHANGED])
         catalog.apply_snapshot(result.records)
-        part_type = PartType(name=name, group=_choose_group(catalog), **(parameters | default))
+        part_type = PartType(name=name, group=_choose_group(catalog), **resolved)
         conditions = {key: 0, keys.CATALOG_CHANGED: result.get_revision(keys.CATALOG_CHANGED)}
         await coordinator.write_catalog(conditions, {key: msgspec.json.encode(part_type)})
     existing = catalog.part_types[name]

@@ -1,0 +1,12 @@
+"""Exact nearest-neighbor search. The package performs no I/O."""
+
+from refbank.search.distances import compute_distance, compute_distances
+from refbank.search.index import ExactIndex, compile_kernels, search_indexes
+
+__all__ = [
+    "ExactIndex",
+    "compile_kernels",
+    "compute_distance",
+    "compute_distances",
+    "search_indexes",
+]

@@ -1,0 +1,1 @@
+"""Bank versions on one node's disk: history, merging, shards, export and verification."""

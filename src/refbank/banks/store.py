@@ -1,0 +1,66 @@
+"""One node's files of one part type. This module does not import Numba."""
+
+from __future__ import annotations
+
+import functools
+from pathlib import Path
+
+import msgspec
+
+from refbank.banks.contributions import write_contribution
+from refbank.banks.history import History
+from refbank.protocol.ledger import LEDGER_FORMAT_VERSION, LedgerChunk
+from refbank.protocol.manifests import Manifest, check_format_version, decode_manifest
+from refbank.storage.blobs import BlobStore
+from refbank.vectors import Vectors
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int
+
+
+def open_blob_store(directory: Path) -> BlobStore:
+    """Return the blobs of the part type in `directory`, without loading its history."""
+    return BlobStore(directory / "blobs")
+
+
+def read_manifest(blobs: BlobStore, digest: str) -> Manifest:
+    return decode_manifest(bytes(blobs.read(digest)))
+
+
+def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
+    encoded = blobs.read(digest)
+    header = msgspec.json.decode(encoded, type=_FormatHeader)
+    check_format_version(header.format_version, LEDGER_FORMAT_VERSION, "the ledger chunk")
+    return msgspec.json.decode(encoded, type=LedgerChunk)
+
+
+class PartTypeStore:
+    """Every read of an absent or corrupt blob raises MissingBlobError and can be repeated."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.blobs = open_blob_store(directory)
+        self.history = History(directory, functools.partial(read_ledger_chunk, self.blobs))
+
+    def write_contribution(self, vectors: Vectors) -> str:
+        """Store `vectors` durably and return the blob's digest, which depends only on them."""
+        return write_contribution(self.blobs, vectors)
+
+    def read_manifest(self, digest: str) -> Manifest:
+        return read_manifest(self.blobs, digest)
+
+    def read_ledger_chunk(self, manifest: Manifest) -> LedgerChunk:
+        return read_ledger_chunk(self.blobs, manifest.ledger)
+
+    def append_version(self, manifest: Manifest) -> None:
+        """Add the next committed manifest to the history; do nothing if it is already there."""
+        self.history.append_version(manifest)
+
+    def extend_history(self, head: Manifest) -> None:
+        """Add the committed manifest `head` to the history, with the ancestors that it lacks."""
+        missing, indexed_version = [head], (self.history.get_head() or (0, ""))[0]
+        while missing[-1].version > indexed_version and missing[-1].previous_digest is not None:
+            missing.append(self.read_manifest(missing[-1].previous_digest))
+        for manifest in reversed(missing):
+            self.append_version(manifest)

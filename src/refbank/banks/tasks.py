@@ -1,0 +1,68 @@
+"""Plans the merge tree of one draft as tasks. This module does not import Numba."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from refbank.protocol.ledger import Contribution
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import PartType
+
+FAN_IN = 4
+# A subtree with at most this many input values is one task: 65,536 rows of 256 dimensions.
+MAX_TASK_VALUE_COUNT = 2**24
+
+
+class Leaf(msgspec.Struct, frozen=True, array_like=True):
+    blob: str
+    first_vector_id: int
+    row_count: int
+
+
+class MergeTask(msgspec.Struct, frozen=True, kw_only=True):
+    """A subtree that merges either `leaves`, through all its levels, or its children's outputs."""
+
+    part_type: str
+    capacity: int
+    base_digest: str | None
+    leaves: tuple[Leaf, ...] = ()
+
+    def list_blobs(self) -> list[str]:
+        """Return the contribution blobs that the task reads."""
+        return [leaf.blob for leaf in self.leaves]
+
+
+@dataclass(frozen=True)
+class TaskTree:
+    task: MergeTask
+    children: tuple[TaskTree, ...] = ()
+
+
+def plan_merge_tasks(
+    part_type: PartType, base: Manifest | None, contributions: Sequence[Contribution]
+) -> TaskTree | None:
+    """Return the tasks that merge `contributions` against `base`; None without contributions."""
+    leaves, first_vector_id = [], base.vector_count if base else 0
+    for contribution in contributions:
+        leaves.append(Leaf(contribution.blob, first_vector_id, contribution.receipt.row_count))
+        first_vector_id += contribution.receipt.row_count
+    task = MergeTask(
+        part_type=part_type.name,
+        capacity=part_type.capacity,
+        base_digest=base.digest if base else None,
+    )
+
+    def plan_subtree(subset: Sequence[Leaf]) -> TaskTree:
+        value_count = part_type.dimension * sum(leaf.row_count for leaf in subset)
+        if len(subset) == 1 or value_count <= MAX_TASK_VALUE_COUNT:
+            return TaskTree(msgspec.structs.replace(task, leaves=tuple(subset)))
+        child_size = 1
+        while child_size * FAN_IN < len(subset):
+            child_size *= FAN_IN
+        starts = range(0, len(subset), child_size)
+        return TaskTree(task, tuple(plan_subtree(subset[i : i + child_size]) for i in starts))
+
+    return plan_subtree(leaves) if leaves else None

@@ -116,7 +116,7 @@ class VectorReader:
         for owner, owner_runs in runs_by_owner.items():
             self._read_runs(owner, owner_runs, buffer.data.cast("B"))
 
-        records = buffer[offsets[runs] + row_indices - first_rows[runs]]
+        records: NDArray[np.uint32] = buffer[offsets[runs] + row_indices - first_rows[runs]]
         keys = self._table["digest_key"][owners]
         checksums = _compute_checksums(records[:, :-2], row_indices, keys)
         is_corrupt = checksums != np.ascontiguousarray(records[:, -2:]).view(np.uint64)[:, 0]

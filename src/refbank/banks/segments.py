@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import struct
 from collections.abc import Mapping
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -27,8 +27,8 @@ _Length = Annotated[int, Meta(ge=0, le=2**40)]
 
 class _ArrayHeader(msgspec.Struct, array_like=True):
     name: str
-    dtype: Literal["|b1", "|u1", "<u4", "<i4", "<i8", "<f4", "<f8"]
-    shape: Annotated[tuple[_Length, ...], Meta(max_length=2)]
+    dtype: Annotated[str, Meta(pattern=r"^(\|[biu]1|<[iuf][248])\Z")]
+    shape: Annotated[tuple[_Length, ...], Meta(max_length=8)]
 
 
 class _Header(msgspec.Struct):

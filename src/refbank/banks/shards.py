@@ -1,0 +1,86 @@
+"""Shard segments: a serialized index as the base, and deltas of added and removed rows."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from refbank.banks.segments import read_segment, write_segment
+from refbank.errors import InvalidInputError
+from refbank.protocol.manifests import ShardLayout
+from refbank.search import ExactIndex
+from refbank.storage.blobs import BlobStore
+from refbank.vectors import VectorIds, Vectors
+
+_BASE_KIND = "shard-base"
+_DELTA_KIND = "shard-delta"
+
+
+@dataclass(frozen=True)
+class LoadedShard:
+    layout: ShardLayout
+    index: ExactIndex  # its row IDs are vector IDs
+
+
+def write_base(blobs: BlobStore, index: ExactIndex) -> ShardLayout:
+    digest = write_segment(blobs, _BASE_KIND, **index.get_arrays())
+    return ShardLayout(base=digest, row_count=index.row_count, base_row_count=index.row_count)
+
+
+def write_delta(
+    blobs: BlobStore,
+    layout: ShardLayout,
+    added_vectors: Vectors,
+    added_ids: VectorIds,
+    removed_ids: VectorIds,
+) -> ShardLayout:
+    """Return `layout` with one more delta."""
+    digest = write_segment(
+        blobs, _DELTA_KIND, vectors=added_vectors, added=added_ids, removed=removed_ids
+    )
+    return ShardLayout(
+        base=layout.base,
+        deltas=(*layout.deltas, digest),
+        row_count=layout.row_count + len(added_ids) - len(removed_ids),
+        base_row_count=layout.base_row_count,
+        changed_row_count=layout.changed_row_count + len(added_ids) + len(removed_ids),
+    )
+
+
+def combine_deltas(
+    blobs: BlobStore, digests: Sequence[str]
+) -> tuple[Vectors, VectorIds, VectorIds]:
+    """Return the net effect of consecutive deltas: added vectors, their IDs and removed IDs."""
+    deltas = [read_segment(blobs, digest, _DELTA_KIND) for digest in digests]
+    added, removed = (np.concatenate([d[name] for d in deltas]) for name in ("added", "removed"))
+    ids, positions, inverse = np.unique(
+        np.concatenate([added, removed]), return_index=True, return_inverse=True
+    )
+    balances = np.bincount(inverse, np.repeat([1, -1], [len(added), len(removed)]), len(ids))
+    vectors = np.concatenate([delta["vectors"] for delta in deltas])
+    return vectors[positions[balances > 0]], ids[balances > 0], ids[balances < 0]
+
+
+def load_shard(
+    blobs: BlobStore,
+    layout: ShardLayout,
+    previous: LoadedShard | None = None,
+    thread_count: int = 1,
+) -> LoadedShard:
+    """Load `layout` into private memory. If `previous` is a prefix of it, read only the rest."""
+    loaded = previous.layout.list_blobs() if previous else []
+    if previous is not None and layout.list_blobs()[: len(loaded)] == loaded:
+        index, deltas = previous.index, layout.deltas[len(previous.layout.deltas) :]
+    else:
+        index = ExactIndex.from_arrays(read_segment(blobs, layout.base, _BASE_KIND))
+        deltas = layout.deltas
+    if deltas:
+        index = index.update(*combine_deltas(blobs, deltas), thread_count=thread_count)
+    if index.row_count != layout.row_count:
+        raise InvalidInputError(
+            f"the shard with base={layout.base} has {index.row_count} rows; "
+            f"expected row_count={layout.row_count}"
+        )
+    return LoadedShard(layout, index)

@@ -1,0 +1,43 @@
+# `make demo` and `make test` set everything up in .venv/ and .tools/. Neither needs root.
+PYTHON ?= python3
+PYTEST_ARGUMENTS ?=
+
+BIN := .venv/bin
+# A cluster test runs several processes, so each worker gets two cores.
+CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
+export PATH := $(PATH):$(CURDIR)/.tools/bin
+
+.PHONY: demo test lint install etcd clean
+
+demo: install
+	$(BIN)/refbank demo
+
+test: lint etcd
+	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
+
+lint: .venv/installed-test
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+install: .venv/installed
+
+etcd:
+	@scripts/provide-etcd .tools
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and \
+	  "refbank needs Python 3.11 or later; run: make PYTHON=python3.11")'
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+	touch $@
+
+.venv/installed-test: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[test]'
+	touch .venv/installed $@
+
+clean:
+	rm -rf .venv .tools dist

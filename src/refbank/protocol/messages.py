@@ -59,6 +59,10 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     etcd_client_url: str | None = None  # voting nodes of an etcd cluster only
     etcd_peer_url: str | None = None
 
+    def __post_init__(self) -> None:
+        if self.group == "":  # TOML has no null.
+            msgspec.structs.force_setattr(self, "group", None)
+
 
 class Replica(msgspec.Struct, frozen=True, kw_only=True):
     url: str

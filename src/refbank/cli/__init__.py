@@ -1,0 +1,1 @@
+"""The `refbank` command: one module for each command or command group."""

@@ -1,0 +1,51 @@
+"""The entry point. It imports only the module of the command that is run."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Sequence
+from importlib import import_module
+
+import typer
+
+from refbank.errors import RefbankError
+
+# name: ("module:function or Typer group" within this package, summary)
+COMMANDS = {
+    "cluster": ("cluster:application", "Start a local cluster, or configure separate machines."),
+    "node": ("node:run_node_command", "Run one node."),
+}
+
+
+def _skip_command() -> None:
+    """Stands in for the commands that are only listed."""
+
+
+def create_application(command_name: str | None) -> typer.Typer:
+    application = typer.Typer(
+        name="refbank",
+        help="Shared, certified reference banks with exact nearest-neighbor scoring.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+    )
+    for name, (target, summary) in COMMANDS.items():
+        command = _skip_command
+        if name == command_name:
+            module_name, attribute = target.split(":")
+            command = getattr(import_module(f"refbank.cli.{module_name}"), attribute)
+        if isinstance(command, typer.Typer):
+            application.add_typer(command, name=name, help=summary, no_args_is_help=True)
+        else:
+            application.command(name, short_help=summary)(command)
+    return application
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    arguments = sys.argv[1:] if arguments is None else arguments
+    command_name = next((argument for argument in arguments if argument in COMMANDS), None)
+    try:
+        create_application(command_name)(arguments, prog_name="refbank")
+    except (RefbankError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)

@@ -1,0 +1,37 @@
+"""Options that several commands share, and the client that they configure."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError
+
+DEFAULT_DIRECTORY = Path("refbank-cluster")
+DEFAULT_CONFIG = DEFAULT_DIRECTORY / "client.toml"
+
+ConfigOption = Annotated[
+    Path,
+    typer.Option("--config", "-c", envvar="REFBANK_CONFIG", help="Client configuration file."),
+]
+DirectoryOption = Annotated[
+    Path, typer.Option("--directory", "-d", help="Directory that defines the cluster.")
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON for scripts.")]
+PartTypeArgument = Annotated[str, typer.Argument(help="Name of the part type.")]
+VersionOption = Annotated[
+    int | None, typer.Option(min=1, help="Version number.", show_default="the newest")
+]
+ExtractorOption = Annotated[str | None, typer.Option(help="ID of the feature extractor.")]
+
+
+def open_client(config_path: Path) -> Client:
+    if not config_path.exists():
+        raise NotFoundError(
+            f"the client configuration {config_path} does not exist; run `refbank cluster up`, "
+            "pass --config or set REFBANK_CONFIG"
+        )
+    return Client.from_config(config_path)

@@ -1,0 +1,1 @@
+"""Topologies, certificates, per-node configuration bundles and local node processes."""

@@ -1,0 +1,171 @@
+"""The directory that defines a cluster. Only its owner can read any file in it.
+
+cluster.toml            the metadata store and the members that have a bundle
+client.toml, ca.crt     the first administrator's client configuration
+authority/              the authority's private key and the cluster secret
+nodes/<node_id>/        a bundle: all that one node needs, with relative paths
+metadata.sqlite, logs/  used only by nodes that run in this directory
+"""
+
+from __future__ import annotations
+
+import secrets
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from refbank.deployment.certificates import KeyPair, create_authority, issue_node_certificate
+from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
+from refbank.errors import ConflictError, NotFoundError
+from refbank.files import create_directory, write_file_atomically
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import issue_credential
+from refbank.protocol.limits import validate_name
+from refbank.protocol.manifests import check_format_version
+from refbank.protocol.messages import Member
+from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
+
+CLUSTER_FORMAT_VERSION = 1
+_ENTRY_NAMES = ("cluster.toml", "client.toml", "ca.crt", "authority", "nodes", "metadata.sqlite")
+
+
+class ClusterDescription(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int
+    metadata: MetadataKind
+    members: tuple[Member, ...]
+
+
+def _convert_to_toml(value: Any) -> Any:
+    """TOML has no null: None fields are omitted, and a member without a group gets ""."""
+    if isinstance(value, Member):
+        value = msgspec.structs.asdict(value) | {"group": value.group or ""}
+    elif isinstance(value, msgspec.Struct):
+        value = msgspec.structs.asdict(value)
+    if isinstance(value, dict):
+        return {key: _convert_to_toml(item) for key, item in value.items() if item is not None}
+    return list(map(_convert_to_toml, value)) if isinstance(value, list | tuple) else value
+
+
+def write_config_file(path: Path, config: object) -> None:
+    """Write a struct or dict as TOML, readable by the owner alone."""
+    write_file_atomically(path, msgspec.toml.encode(_convert_to_toml(config), enc_hook=str))
+
+
+class ClusterDirectory:
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).absolute()
+        self.client_config_path = self.path / "client.toml"
+        self.ca_certificate_path = self.path / "ca.crt"
+        self._description_path = self.path / "cluster.toml"
+        self._authority_key_path = self.path / "authority" / "ca.key"
+        self._secret_path = self.path / "authority" / "cluster.secret"
+
+    def get_bundle_directory(self, node_id: str) -> Path:
+        return self.path / "nodes" / validate_name(node_id, "node_id")
+
+    def get_config_path(self, node_id: str) -> Path:
+        return self.get_bundle_directory(node_id) / "node.toml"
+
+    def get_log_path(self, node_id: str) -> Path:
+        return self.path / "logs" / f"{validate_name(node_id, 'node_id')}.log"
+
+    @property
+    def has_cluster(self) -> bool:
+        return self._description_path.exists()
+
+    def read_description(self) -> ClusterDescription:
+        if not self.has_cluster:
+            raise NotFoundError(f"directory={self.path} holds no cluster")
+        description = read_config_file(self._description_path, ClusterDescription)
+        check_format_version(
+            description.format_version, CLUSTER_FORMAT_VERSION, str(self._description_path)
+        )
+        return description
+
+    def create_cluster(self, members: Sequence[Member], metadata: MetadataKind) -> None:
+        """Write a new cluster's keys, bundles and client configuration; overwrite nothing."""
+        check_members(members)
+        for name in _ENTRY_NAMES:
+            if (self.path / name).exists():
+                raise ConflictError(
+                    f"{self.path / name} exists; a new cluster needs a directory without one"
+                )
+        authority, cluster_secret = create_authority(), secrets.token_hex(32)
+        create_directory(self._secret_path.parent)
+        write_file_atomically(self._secret_path, f"{cluster_secret}\n".encode())
+        write_file_atomically(self._authority_key_path, authority.private_key)
+        write_file_atomically(self.ca_certificate_path, authority.certificate)
+        for member in members:
+            data_directory = self._write_bundle(member, members, metadata)
+            if member.group is not None:
+                write_file_atomically(data_directory / BOOTSTRAP_MARKER_NAME, b"")
+        client_config = ClientConfig(
+            endpoints=tuple(member.url for member in members),
+            token=issue_credential(cluster_secret, "admin", "admin").token,
+            ca_certificate=Path(self.ca_certificate_path.name),
+        )
+        write_config_file(self.client_config_path, client_config)
+        self._write_description(members, metadata)
+
+    def add_node_bundle(self, member: Member) -> Path:
+        """Write the bundle of a node that joins later, and return its directory.
+
+        The bundle has no bootstrap marker. The caller registers the node with `add_member`.
+        """
+        description = self.read_description()
+        members = [*description.members, member]
+        check_members(members)
+        bundle_directory = self.get_bundle_directory(member.node_id)
+        if bundle_directory.exists():
+            raise ConflictError(f"{bundle_directory} exists; choose another node_id")
+        self._write_bundle(member, members, description.metadata)
+        self._write_description(members, description.metadata)
+        return bundle_directory
+
+    def remove_member(self, node_id: str) -> None:
+        """Leave `node_id` out of later bundles and local starts. Its own bundle stays."""
+        description = self.read_description()
+        members = [member for member in description.members if member.node_id != node_id]
+        self._write_description(members, description.metadata)
+
+    def update_node_config(self, node_id: str, overrides: Mapping[str, object]) -> None:
+        """Set fields of a node's configuration; None restores a field's default."""
+        path = self.get_config_path(node_id)
+        write_config_file(path, {**msgspec.toml.decode(path.read_bytes()), **overrides})
+        read_node_config(path)
+
+    def _write_description(self, members: Sequence[Member], metadata: MetadataKind) -> None:
+        description = ClusterDescription(
+            format_version=CLUSTER_FORMAT_VERSION, metadata=metadata, members=tuple(members)
+        )
+        write_config_file(self._description_path, description)
+
+    def _write_bundle(
+        self, member: Member, members: Sequence[Member], metadata: MetadataKind
+    ) -> Path:
+        """Return the node's new data directory."""
+        authority = KeyPair(
+            self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes()
+        )
+        key_pair = issue_node_certificate(authority, member.node_id, [get_host(member)])
+        config = {
+            "node_id": member.node_id,
+            "listen_host": choose_listen_host(get_host(member)),
+            "data_directory": "data",
+            "metadata": metadata,
+            "sqlite_file": "../../metadata.sqlite" if metadata == "sqlite" else None,
+        }
+        directory = self.get_bundle_directory(member.node_id)
+        create_directory(directory / "data")
+        for field, name, content in (
+            ("secret_file", "cluster.secret", self._secret_path.read_bytes()),
+            ("ca_certificate", "ca.crt", authority.certificate),
+            ("certificate", "node.crt", key_pair.certificate),
+            ("private_key", "node.key", key_pair.private_key),
+        ):
+            write_file_atomically(directory / name, content)
+            config[field] = name
+        write_config_file(self.get_config_path(member.node_id), {**config, "members": members})
+        return directory / "data"

@@ -1,0 +1,163 @@
+"""Turns a description of machines and roles into the cluster's member list."""
+
+from __future__ import annotations
+
+import ipaddress
+import re
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import Member
+
+MetadataKind = Literal["sqlite", "etcd"]
+
+DEFAULT_PORT = 7700
+MAX_VOTER_COUNT = 7
+_VOTER_COUNT_OF_LARGE_CLUSTER = 5
+_HOST_NAME_PATTERN = re.compile(r"(?=.{1,253}$)(?![0-9.]+$)[\w][\w-]*(\.[\w-]+)*", re.ASCII)
+
+
+class NodeSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One node of a topology."""
+
+    host: str = "127.0.0.1"  # the name or address at which stations and other nodes reach it
+    port: Annotated[int, Meta(ge=1, le=65533)] | None = None  # etcd uses the next two ports
+    node_id: str | None = None  # default: node-<index>
+    site: str = "main"
+    storage: bool = True
+    scoring: bool = True
+    group: str = "main"  # storage group
+    voting: bool | None = None  # default: all storage nodes, or the first 5 of more than 7
+
+
+class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The topology file."""
+
+    nodes: tuple[NodeSpec, ...]
+
+
+def list_uniform_nodes(node_count: int, scoring_node_count: int = 0) -> list[NodeSpec]:
+    """Return `node_count` loopback nodes with both roles, then the scoring-only nodes."""
+    return [NodeSpec()] * node_count + [NodeSpec(storage=False)] * scoring_node_count
+
+
+def parse_address(address: str) -> NodeSpec:
+    """Parse `HOST` or `HOST:PORT`. An IPv6 address goes in brackets."""
+    try:
+        parts = urlsplit(f"//{address}")
+        if parts.netloc != address or parts.username is not None:
+            raise ValueError("it has a scheme, a user or a path")
+        return msgspec.convert({"host": parts.hostname, "port": parts.port}, NodeSpec)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InvalidInputError(f"address={address!r} is not HOST or HOST:PORT: {error}") from error
+
+
+def get_host(member: Member) -> str:
+    return urlsplit(member.url).hostname or ""
+
+
+def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+def choose_listen_host(host: str) -> str:
+    """A machine often resolves its own name to loopback, so a name means all IPv4 interfaces."""
+    if host == "localhost":
+        return "127.0.0.1"
+    return host if _parse_ip_address(host) else "0.0.0.0"
+
+
+def is_loopback_host(host: str) -> bool:
+    return ipaddress.ip_address(choose_listen_host(host)).is_loopback
+
+
+def create_member(
+    node: NodeSpec, node_id: str, port: int, *, metadata: MetadataKind, tls: bool, voting: bool
+) -> Member:
+    """Return the member for `node`, with its unset fields taken from the other arguments."""
+    address = _parse_ip_address(node.host)
+    if address.is_unspecified if address else not _HOST_NAME_PATTERN.fullmatch(node.host):
+        raise InvalidInputError(
+            f"host={node.host!r}; expected the DNS name or IP address at which others reach the "
+            "node, without a scheme or port"
+        )
+    node_id = validate_name(node_id if node.node_id is None else node.node_id, "node_id")
+    port, voting = node.port or port, voting if node.voting is None else node.voting
+    if not node.storage and (voting or not node.scoring):
+        raise InvalidInputError(
+            f"node_id={node_id!r} has storage=false; expected scoring=true and voting=false"
+        )
+    host = f"[{node.host}]" if ":" in node.host else node.host.lower()
+    scheme = "https" if tls or not is_loopback_host(node.host) else "http"
+    has_etcd = voting and metadata == "etcd"
+    return Member(
+        node_id=node_id,
+        url=f"{scheme}://{host}:{port}",
+        group=validate_name(node.group, "group") if node.storage else None,
+        voting=voting,
+        scoring=node.scoring,
+        site=validate_name(node.site, "site"),
+        etcd_client_url=f"https://{host}:{port + 1}" if has_etcd else None,
+        etcd_peer_url=f"https://{host}:{port + 2}" if has_etcd else None,
+    )
+
+
+def create_members(
+    nodes: Sequence[NodeSpec],
+    *,
+    metadata: MetadataKind,
+    tls: bool = False,
+    choose_port: Callable[[], int] = lambda: DEFAULT_PORT,
+) -> list[Member]:
+    """Return the members of a new cluster. All use TLS unless every host is loopback."""
+    if metadata not in ("sqlite", "etcd"):
+        raise InvalidInputError(f'metadata={metadata!r}; expected "sqlite" or "etcd"')
+    tls = tls or not all(is_loopback_host(node.host) for node in nodes)
+    candidates = [i for i, node in enumerate(nodes) if node.storage and node.voting is not False]
+    if any(node.voting for node in nodes):
+        candidates = []
+    elif len(candidates) > MAX_VOTER_COUNT:
+        candidates = candidates[:_VOTER_COUNT_OF_LARGE_CLUSTER]
+    return [
+        create_member(
+            node,
+            f"node-{index}",
+            node.port or choose_port(),
+            metadata=metadata,
+            tls=tls,
+            voting=index in candidates,
+        )
+        for index, node in enumerate(nodes)
+    ]
+
+
+def check_members(members: Sequence[Member]) -> None:
+    """Refuse a member list with which no cluster could work."""
+    urls = [url for m in members for url in (m.url, m.etcd_client_url, m.etcd_peer_url) if url]
+    for parameter, values in (
+        ("node_id", [member.node_id for member in members]),
+        ("address", [urlsplit(url).netloc for url in urls]),
+    ):
+        for value, count in Counter(values).items():
+            if count > 1:
+                raise InvalidInputError(
+                    f"{count} nodes use {parameter}={value!r}; each node needs its own node_id "
+                    "and three consecutive ports"
+                )
+    voter_count = sum(member.voting for member in members)
+    if not 1 <= voter_count <= MAX_VOTER_COUNT:
+        raise InvalidInputError(
+            f"the cluster has {voter_count} voting storage nodes; expected 1 to {MAX_VOTER_COUNT}"
+        )
+    if not any(member.scoring for member in members):
+        raise InvalidInputError("the cluster has no node with scoring=true")

@@ -1,0 +1,114 @@
+"""Checks a whole history against P1 to P5."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+from refbank.testing.history import geometry_checks, ledger_checks, version_checks
+from refbank.testing.history.events import (
+    Coverage,
+    Event,
+    Failure,
+    Fault,
+    PartTypeEvent,
+    QuorumChange,
+    Score,
+)
+from refbank.testing.history.model import InconsistentSnapshotError, PartTypeHistory, Violation
+
+PUBLICATION_LIMIT_SECONDS = 900.0
+_GREEDY_SAMPLE_COUNT = 8  # the certificate, which implies the bound, is checked on every version
+
+
+@dataclass
+class Report:
+    """The violations, and how much evidence the history held."""
+
+    violations: list[Violation] = field(default_factory=list)
+    fault_counts: Counter[str] = field(default_factory=Counter)
+    version_count: int = 0
+    score_count: int = 0
+    acknowledged_write_count: int = 0  # distinct contributions and retractions
+    max_greedy_ratio: float = 0.0
+    max_publication_delay_seconds: float = 0.0
+
+
+def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation]:
+    events: list[Score | Coverage] = [*history.list_events(Score), *history.list_events(Coverage)]
+    events_by_version = defaultdict(list)
+    for event in events:
+        events_by_version[event.version].append(event)
+    greedy_stride = max(1, history.last_version // _GREEDY_SAMPLE_COUNT)
+    for version, snapshot in sorted(history.snapshots.items()):
+        try:
+            bank = history.build_bank(snapshot)
+        except InconsistentSnapshotError as error:
+            yield Violation("P1", f"version={version} {error}")
+            continue
+        report.version_count += 1
+        yield from geometry_checks.check_certificate(snapshot.manifest, bank)
+        if (history.last_version - version) % greedy_stride == 0:
+            ratio = geometry_checks.measure_greedy_ratio(snapshot.manifest, bank)
+            report.max_greedy_ratio = max(report.max_greedy_ratio, ratio)
+            if ratio > geometry_checks.STATED_FACTOR:
+                yield Violation("P4", f"version={version} has {ratio} times the greedy radius")
+        for event in events_by_version[version]:
+            if isinstance(event, Score):
+                report.score_count += 1
+                yield from geometry_checks.check_score(event, bank)
+            else:
+                yield from geometry_checks.check_coverage(event, snapshot.manifest, bank)
+
+
+def _check_part_type(
+    history: PartTypeHistory,
+    quorum_changes: Sequence[QuorumChange],
+    publication_limit_seconds: float,
+    report: Report,
+) -> Iterator[Violation]:
+    yield from ledger_checks.check_receipts(history)
+    yield from ledger_checks.check_listings(history)
+    yield from ledger_checks.check_inclusion(history)
+    yield from version_checks.check_immutability(history)
+    yield from version_checks.check_monotonicity(history)
+    yield from _check_banks(history, report)
+    for name, delay in ledger_checks.measure_publication_delays(history, quorum_changes).items():
+        report.acknowledged_write_count += 1
+        report.max_publication_delay_seconds = max(report.max_publication_delay_seconds, delay)
+        if delay > publication_limit_seconds:
+            yield Violation("P5", f"{name} was unpublished for {delay:.0f} s despite a majority")
+
+
+def check_history(
+    events: Sequence[Event], publication_limit_seconds: float = PUBLICATION_LIMIT_SECONDS
+) -> Report:
+    """Check `events`, which are ordered by `recorded_at`.
+
+    The history must hold every upload since the part types were created and a snapshot of every
+    version, and must end after all acknowledged writes had time to be published.
+    """
+    report = Report()
+    quorum_changes: list[QuorumChange] = []
+    events_by_part_type: dict[str, list[PartTypeEvent]] = defaultdict(list)
+    for event in events:
+        if isinstance(event, QuorumChange):
+            quorum_changes.append(event)
+        elif isinstance(event, Fault):
+            report.fault_counts[event.name] += 1
+        elif isinstance(event, Failure):
+            report.violations.append(Violation(event.promise, event.description))
+        else:
+            events_by_part_type[event.part_type].append(event)
+    for part_type, part_type_events in events_by_part_type.items():
+        history = PartTypeHistory(part_type_events)
+        report.violations += [
+            Violation(violation.promise, f"part_type={part_type}: {violation.description}")
+            for violation in _check_part_type(
+                history, quorum_changes, publication_limit_seconds, report
+            )
+        ]
+    if report.score_count == 0:
+        report.violations.append(Violation("history", "the history has no score to check"))
+    return report

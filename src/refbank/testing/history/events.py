@@ -1,0 +1,200 @@
+"""The events of a history, and its file format: one JSON line for each event.
+
+Times are `time.monotonic()` values, so all writers of one history must run on one machine.
+Arrays are stored in the `.npy` format.
+"""
+
+from __future__ import annotations
+
+import io
+import threading
+import time
+import uuid
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.protocol.ledger import Receipt
+from refbank.protocol.manifests import Manifest, check_format_version
+
+HISTORY_FORMAT_VERSION = 1
+_FILE_SUFFIX = ".history.jsonl"
+
+
+def pack_array(array: ArrayLike) -> bytes:
+    buffer = io.BytesIO()
+    np.save(buffer, array, allow_pickle=False)
+    return buffer.getvalue()
+
+
+def unpack_array(packed: bytes) -> NDArray[Any]:
+    array: NDArray[Any] = np.load(io.BytesIO(packed), allow_pickle=False)
+    return array
+
+
+def compute_rows_digest(vectors: ArrayLike) -> str:
+    return blake3(np.ascontiguousarray(vectors, "<f4").tobytes()).hexdigest()
+
+
+class _Event(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    recorded_at: float = msgspec.field(default_factory=time.monotonic)
+
+
+class Submission(_Event, frozen=True, kw_only=True):
+    """Recorded before an upload, which may take effect without an acknowledgement."""
+
+    part_type: str
+    station_id: str
+    sequence: int
+    vectors: bytes
+
+
+class Acknowledgement(_Event, frozen=True, kw_only=True):
+    """The receipt for an upload of `digest` under the given identity."""
+
+    part_type: str
+    station_id: str
+    sequence: int
+    digest: str
+    receipt: Receipt
+
+
+class RetractionCall(_Event, frozen=True, kw_only=True):
+    """Recorded before a retraction is sent, and again when it is acknowledged."""
+
+    part_type: str
+    contribution_id: str
+    is_acknowledged: bool
+
+
+class Publication(_Event, frozen=True, kw_only=True):
+    """The result of `wait_until_published`."""
+
+    part_type: str
+    session: str
+    contribution_id: str
+    version: int
+
+
+class Score(_Event, frozen=True, kw_only=True):
+    """A score or a verdict. Versions must never decrease within one `session`."""
+
+    part_type: str
+    session: str
+    started_at: float
+    patches: bytes
+    version: int
+    distances: bytes
+    digest: str | None = None  # a verdict has neither a digest nor vector IDs
+    vector_ids: bytes | None = None
+    requested_version: int | None = None
+    top_count: int | None = None
+
+
+class ManifestRead(_Event, frozen=True, kw_only=True):
+    """The result of `get_manifest`. Version 0 is the head of a bank without a version."""
+
+    part_type: str
+    started_at: float
+    is_head: bool
+    version: int
+    digest: str | None
+
+
+class ListedContribution(msgspec.Struct, frozen=True, array_like=True):
+    contribution_id: str
+    station_id: str
+    digest: str
+    first_vector_id: int
+    is_retracted: bool  # as of the version that lists it
+
+
+class Snapshot(_Event, frozen=True, kw_only=True):
+    """Everything that the API says about one version."""
+
+    part_type: str
+    manifest: Manifest
+    contributions: list[ListedContribution]
+    vector_ids: bytes
+    vectors_digest: str  # of the exported rows
+
+
+class Coverage(_Event, frozen=True, kw_only=True):
+    """Approved patches of a station that has nothing left to send as of `version`."""
+
+    part_type: str
+    station_id: str
+    version: int
+    patches: bytes
+
+
+class QuorumChange(_Event, frozen=True, kw_only=True):
+    """The test has taken the majority away or given it back. A history starts with a majority."""
+
+    has_quorum: bool
+
+
+class Failure(_Event, frozen=True, kw_only=True):
+    """A violation that the test saw directly, such as an answer that never came."""
+
+    promise: str
+    description: str
+
+
+class Fault(_Event, frozen=True, kw_only=True):
+    """An injected fault; for counting and diagnosis only."""
+
+    name: str
+    description: str
+    started_at: float
+
+
+PartTypeEvent = (
+    Submission
+    | Acknowledgement
+    | RetractionCall
+    | Publication
+    | Score
+    | ManifestRead
+    | Snapshot
+    | Coverage
+)
+Event = PartTypeEvent | QuorumChange | Failure | Fault
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class HistoryWriter:
+    """Appends events to a new file in `directory`. Thread-safe; events survive a SIGKILL."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._path = directory / f"{name}-{uuid.uuid4().hex[:8]}{_FILE_SUFFIX}"
+        self._path.write_bytes(msgspec.json.encode(_Header(HISTORY_FORMAT_VERSION)) + b"\n")
+        self._lock = threading.Lock()
+
+    def record_event(self, event: Event) -> None:
+        line = msgspec.json.encode(event) + b"\n"
+        with self._lock, self._path.open("ab") as file:
+            file.write(line)
+
+
+def read_history(directory: Path) -> list[Event]:
+    """Return the events of all history files in `directory`, oldest first."""
+    decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+    events: list[Event] = []
+    for path in directory.glob(f"*{_FILE_SUFFIX}"):
+        # A killed writer may leave an incomplete last line, which has no line terminator.
+        for line_index, line in enumerate(path.read_bytes().split(b"\n")[:-1]):
+            if line_index == 0:
+                found = msgspec.json.decode(line, type=_Header).format_version
+                check_format_version(found, HISTORY_FORMAT_VERSION, str(path))
+            else:
+                events.append(decoder.decode(line))
+    return sorted(events, key=lambda event: event.recorded_at)

@@ -1,0 +1,104 @@
+"""P3 (exact scores) and P4 (true certificates), for one version at a time."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.protocol.manifests import Manifest
+from refbank.testing.history import reference
+from refbank.testing.history.events import Coverage, Score, unpack_array
+from refbank.testing.history.model import RELATIVE_TOLERANCE, Bank, Violation
+
+STATED_FACTOR = 2.05
+_UPPER_TOLERANCE = 1 + RELATIVE_TOLERANCE
+
+
+def _are_close(actual: NDArray[Any], expected: NDArray[Any]) -> NDArray[np.bool_]:
+    """Compare without an absolute tolerance, so that a bank row must score exactly 0."""
+    return np.asarray(np.isclose(actual, expected, rtol=RELATIVE_TOLERANCE, atol=0.0))
+
+
+def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
+    patches, distances = unpack_array(score.patches), unpack_array(score.distances)
+    prefix = f"session={score.session} at {score.recorded_at:.3f} on version={score.version}"
+    if distances.shape != (len(patches),):
+        yield Violation("P3", f"{prefix}: {distances.shape} distances for {len(patches)} patches")
+        return
+    expected = reference.compute_nearest_distances(patches, bank.rows)
+    is_present = ~np.isnan(distances)
+    expected_count = min(score.top_count or len(patches), len(patches))
+    if is_present.sum() != expected_count:
+        yield Violation("P3", f"{prefix}: {is_present.sum()} distances; expected {expected_count}")
+        return
+    if expected[~is_present].max(initial=0.0) > expected[is_present].min() * _UPPER_TOLERANCE:
+        yield Violation("P3", f"{prefix}: top_count={score.top_count} omits a larger distance")
+    if len(wrong := np.flatnonzero(is_present & ~_are_close(distances, expected))):
+        yield Violation(
+            "P3",
+            f"{prefix}: {len(wrong)} wrong distances; patch {wrong[0]} has "
+            f"{distances[wrong[0]]}, expected {expected[wrong[0]]}",
+        )
+    elif score.vector_ids is not None:
+        vector_ids = unpack_array(score.vector_ids)[is_present]
+        if not np.isin(vector_ids, bank.vector_ids).all():
+            yield Violation("P3", f"{prefix}: vector_ids names rows outside the version")
+            return
+        rows = bank.rows[np.searchsorted(bank.vector_ids, vector_ids)].astype(np.float64)
+        row_distances = np.linalg.norm(rows - patches[is_present], axis=1)
+        if not _are_close(row_distances, expected[is_present]).all():
+            yield Violation("P3", f"{prefix}: vector_ids names rows that are not the nearest")
+
+
+def check_certificate(manifest: Manifest, bank: Bank) -> Iterator[Violation]:
+    """Recompute R and s. With a full bank, R <= (1 + epsilon) s proves the stated factor."""
+    radius = reference.compute_coverage_radius(bank.inputs, bank.rows)
+    separation = reference.compute_separation(bank.rows)
+    stated_separation = math.inf if manifest.separation is None else manifest.separation
+    conditions = {
+        "row_count is the number of rows": manifest.row_count == len(bank.rows),
+        "row_count <= capacity": len(bank.rows) <= manifest.capacity,
+        "the bank is full or R = 0": len(bank.rows) == manifest.capacity or radius == 0,
+        "coverage_radius = R": math.isclose(
+            manifest.coverage_radius, radius, rel_tol=RELATIVE_TOLERANCE
+        ),
+        "separation = s": math.isclose(stated_separation, separation, rel_tol=RELATIVE_TOLERANCE),
+        "R <= (1 + epsilon) s": radius <= (1 + manifest.epsilon) * separation * _UPPER_TOLERANCE,
+        "R and s prove certified_factor": radius == 0
+        or 2 * max(radius / separation, 1) <= manifest.certified_factor * _UPPER_TOLERANCE,
+        f"certified_factor <= {STATED_FACTOR}": manifest.certified_factor <= STATED_FACTOR,
+    }
+    for condition, is_met in conditions.items():
+        if not is_met:
+            yield Violation(
+                "P4",
+                f"version={manifest.version} fails '{condition}': R={radius}, s={separation} and "
+                f"{len(bank.rows)} rows; the manifest has {manifest.coverage_radius}, "
+                f"{manifest.separation}, {manifest.row_count} rows and "
+                f"certified_factor={manifest.certified_factor}",
+            )
+
+
+def measure_greedy_ratio(manifest: Manifest, bank: Bank) -> float:
+    """Return the bank's radius over that of a centralized greedy coreset of the same input."""
+    radius = reference.compute_coverage_radius(bank.inputs, bank.rows)
+    greedy_radius = reference.compute_greedy_radius(bank.inputs, manifest.capacity)
+    if greedy_radius == 0:
+        return 1.0 if radius == 0 else math.inf
+    return radius / greedy_radius
+
+
+def check_coverage(coverage: Coverage, manifest: Manifest, bank: Bank) -> Iterator[Violation]:
+    """Patches that a station withheld are within the bound that the manifest states for them."""
+    radius = reference.compute_coverage_radius(unpack_array(coverage.patches), bank.rows)
+    bound = manifest.coverage_radius + manifest.residual_radius
+    if radius > bound * _UPPER_TOLERANCE:
+        yield Violation(
+            "P4",
+            f"station_id={coverage.station_id} has an approved patch at distance {radius} from "
+            f"version={manifest.version}; coverage_radius + residual_radius is {bound}",
+        )

@@ -1,0 +1,111 @@
+"""One part type's events, and the banks that follow from what the clients sent."""
+
+from __future__ import annotations
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+import numpy as np
+
+from refbank.testing.history.events import (
+    ManifestRead,
+    PartTypeEvent,
+    Snapshot,
+    Submission,
+    compute_rows_digest,
+    unpack_array,
+)
+from refbank.vectors import VectorIds, Vectors
+
+E = TypeVar("E", bound=PartTypeEvent)
+
+RELATIVE_TOLERANCE = 1e-6
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str  # "P1" to "P5", or "history" if the record is too incomplete to check
+    description: str
+
+
+class InconsistentSnapshotError(Exception):
+    """A snapshot has rows or contributions that no client sent."""
+
+
+@dataclass(frozen=True)
+class Bank:
+    """One version, rebuilt from the submitted vectors."""
+
+    inputs: Vectors  # the vectors of all listed contributions that are not retracted
+    vector_ids: VectorIds  # ascending
+    rows: Vectors
+
+
+class Timeline:
+    """The highest version that any client had observed, as a function of time."""
+
+    def __init__(self, observations: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(observations)
+        self._times = [observed_at for observed_at, _ in ordered]
+        self._versions = [0, *itertools.accumulate((version for _, version in ordered), max)]
+
+    def get_version_before(self, moment: float) -> int:
+        return self._versions[bisect.bisect_left(self._times, moment)]
+
+
+class PartTypeHistory:
+    def __init__(self, events: Sequence[PartTypeEvent]) -> None:
+        """`events` are those of one part type, oldest first."""
+        self._events = events
+        self.snapshots = {s.manifest.version: s for s in self.list_events(Snapshot)}
+        self.last_version = max(self.snapshots, default=0)
+        self.head_reads = sorted(
+            (read for read in self.list_events(ManifestRead) if read.is_head),
+            key=lambda read: read.started_at,
+        )
+        self._vectors: dict[tuple[str, str], Vectors] = {}  # by (station ID, digest)
+        for submission in self.list_events(Submission):
+            vectors = unpack_array(submission.vectors)
+            self._vectors[submission.station_id, compute_rows_digest(vectors)] = vectors
+        self.listing_versions: dict[str, set[int]] = defaultdict(set)  # by contribution ID
+        self.retracted_versions: dict[str, set[int]] = defaultdict(set)
+        for version, snapshot in self.snapshots.items():
+            for listed in snapshot.contributions:
+                self.listing_versions[listed.contribution_id].add(version)
+                if listed.is_retracted:
+                    self.retracted_versions[listed.contribution_id].add(version)
+
+    def list_events(self, event_type: type[E]) -> list[E]:
+        return [event for event in self._events if isinstance(event, event_type)]
+
+    def list_head_reads_after(self, moment: float) -> list[ManifestRead]:
+        start = bisect.bisect_right(self.head_reads, moment, key=lambda read: read.started_at)
+        return self.head_reads[start:]
+
+    def build_bank(self, snapshot: Snapshot) -> Bank:
+        """Return the snapshot's bank, or raise InconsistentSnapshotError."""
+        blocks = [np.empty((0, snapshot.manifest.dimension), np.float32)]
+        id_blocks = [np.empty(0, np.int64)]
+        for listed in snapshot.contributions:
+            vectors = self._vectors.get((listed.station_id, listed.digest))
+            if vectors is None:
+                raise InconsistentSnapshotError(f"lists {listed}, which no client submitted")
+            if not listed.is_retracted:
+                blocks.append(vectors)
+                id_blocks.append(listed.first_vector_id + np.arange(len(vectors)))
+        inputs, input_ids = np.concatenate(blocks), np.concatenate(id_blocks)
+        vector_ids = unpack_array(snapshot.vector_ids)
+        if (np.diff(input_ids) <= 0).any() or (np.diff(vector_ids) <= 0).any():
+            raise InconsistentSnapshotError("has vector IDs that are not strictly ascending")
+        if len(unknown_ids := np.setdiff1d(vector_ids, input_ids)):
+            raise InconsistentSnapshotError(
+                f"has rows {unknown_ids[:5]} of retracted or unlisted contributions"
+            )
+        rows = inputs[np.searchsorted(input_ids, vector_ids)]
+        if compute_rows_digest(rows) != snapshot.vectors_digest:
+            raise InconsistentSnapshotError("exports rows that differ from the submitted vectors")
+        return Bank(inputs, vector_ids, rows)

@@ -1,0 +1,125 @@
+"""A client that records its calls. A Station that is given one has its uploads recorded too."""
+
+from __future__ import annotations
+
+import time
+import uuid
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError
+from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreResult
+from refbank.testing.history import events
+from refbank.testing.history.events import HistoryWriter, compute_rows_digest, pack_array
+
+
+class RecordingClient(Client):
+    """A Client that writes to `history` what it sends and receives. Arrays must be 2-D."""
+
+    def __init__(
+        self, history: HistoryWriter, endpoints: Sequence[str], token: str, **options: Any
+    ) -> None:
+        super().__init__(endpoints, token, **options)
+        self._record_event = history.record_event
+        self._session = f"client-{uuid.uuid4().hex[:8]}"
+
+    def submit_contribution(
+        self, part_type: str, vectors: ArrayLike, *, station_id: str, sequence: int, **options: Any
+    ) -> Receipt:
+        rows = np.asarray(vectors, np.float32)
+        identity: dict[str, Any] = {"station_id": station_id, "sequence": sequence}
+        self._record_event(
+            events.Submission(part_type=part_type, vectors=pack_array(rows), **identity)
+        )
+        receipt = super().submit_contribution(part_type, rows, **identity, **options)
+        self._record_event(
+            events.Acknowledgement(
+                part_type=part_type, digest=compute_rows_digest(rows), receipt=receipt, **identity
+            )
+        )
+        return receipt
+
+    def wait_until_published(self, receipt: Receipt, timeout_seconds: float = 900.0) -> int:
+        version = super().wait_until_published(receipt, timeout_seconds)
+        self._record_event(
+            events.Publication(
+                part_type=receipt.part_type,
+                session=self._session,
+                contribution_id=receipt.contribution_id,
+                version=version,
+            )
+        )
+        return version
+
+    def retract_contribution(
+        self, part_type: str, contribution_id: str, **options: Any
+    ) -> ContributionRecord:
+        identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
+        self._record_event(events.RetractionCall(is_acknowledged=False, **identity))
+        record = super().retract_contribution(part_type, contribution_id, **options)
+        self._record_event(events.RetractionCall(is_acknowledged=True, **identity))
+        return record
+
+    def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
+        started_at = time.monotonic()
+        result = super().score_patches(part_type, patches, **options)
+        self._record_event(
+            events.Score(
+                part_type=part_type,
+                session=self._session,
+                started_at=started_at,
+                patches=pack_array(np.asarray(patches, np.float32)),
+                version=result.version,
+                distances=pack_array(result.distances),
+                digest=result.digest,
+                vector_ids=pack_array(result.vector_ids),
+                requested_version=options.get("version"),
+                top_count=options.get("top_count"),
+            )
+        )
+        return result
+
+    def get_manifest(self, part_type: str, version: int | None = None, **options: Any) -> Manifest:
+        call: dict[str, Any] = {
+            "part_type": part_type,
+            "started_at": time.monotonic(),
+            "is_head": version is None,
+        }
+        try:
+            manifest = super().get_manifest(part_type, version, **options)
+        except NotFoundError:
+            if version is None:
+                self._record_event(events.ManifestRead(version=0, digest=None, **call))
+            raise
+        self._record_event(
+            events.ManifestRead(version=version or manifest.version, digest=manifest.digest, **call)
+        )
+        return manifest
+
+    def record_snapshot(self, part_type: str, version: int) -> None:
+        """Record the manifest, ledger and rows of `version`, which the checker needs."""
+        contributions = [
+            events.ListedContribution(
+                record.receipt.contribution_id,
+                record.receipt.station_id,
+                record.receipt.digest,
+                -1 if record.first_vector_id is None else record.first_vector_id,
+                record.retracted_version is not None and record.retracted_version <= version,
+            )
+            for record in self.list_contributions(part_type, version)
+        ]
+        self._record_event(
+            events.Snapshot(
+                part_type=part_type,
+                manifest=self.get_manifest(part_type, version),
+                contributions=contributions,
+                vector_ids=pack_array(self.export_vector_ids(part_type, version)),
+                vectors_digest=compute_rows_digest(self.export_vectors(part_type, version)),
+            )
+        )

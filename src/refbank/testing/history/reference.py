@@ -1,0 +1,64 @@
+"""Brute-force geometry in float64. Shares no code with the product's kernels."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+_BLOCK_ELEMENT_COUNT = 2**20
+_CANDIDATE_MARGIN = 1e-11  # relative to squared norms; far above the rounding of a product
+
+
+def compute_nearest_distances(
+    queries: NDArray[Any], rows: NDArray[Any], *, skip_diagonal: bool = False
+) -> NDArray[np.float64]:
+    """Return the distance from each query to its nearest row; infinity without rows.
+
+    A matrix product shortlists the rows within rounding error of the minimum, and their distances
+    are then computed from coordinate differences. With `skip_diagonal`, query i ignores row i.
+    """
+    queries, rows = queries.astype(np.float64), rows.astype(np.float64)
+    nearest = np.full(len(queries), np.inf)
+    if len(rows) <= skip_diagonal:
+        return nearest
+    row_norms = np.square(rows).sum(axis=1)
+    block_size = max(1, _BLOCK_ELEMENT_COUNT // len(rows))
+    for start in range(0, len(queries), block_size):
+        block = queries[start : start + block_size]
+        estimates = block @ (-2 * rows.T)
+        estimates += row_norms
+        if skip_diagonal:
+            estimates[np.arange(len(block)), start + np.arange(len(block))] = np.inf
+        margins = _CANDIDATE_MARGIN * (np.square(block).sum(axis=1) + row_norms.max())
+        is_candidate = estimates <= (estimates.min(axis=1) + margins)[:, None]
+        query_indices, row_indices = np.divmod(np.flatnonzero(is_candidate), len(rows))
+        distances = np.linalg.norm(block[query_indices] - rows[row_indices], axis=1)
+        np.minimum.at(nearest, start + query_indices, distances)
+    return nearest
+
+
+def compute_coverage_radius(vectors: NDArray[Any], rows: NDArray[Any]) -> float:
+    return float(compute_nearest_distances(vectors, rows).max(initial=0.0))
+
+
+def compute_separation(rows: NDArray[Any]) -> float:
+    """Return the least distance between two rows; infinity with fewer than 2 rows."""
+    return float(compute_nearest_distances(rows, rows, skip_diagonal=True).min(initial=np.inf))
+
+
+def compute_greedy_radius(vectors: NDArray[Any], count: int) -> float:
+    """Return the coverage radius of `count` rows chosen farthest first, starting from row 0."""
+    if len(vectors) <= count:
+        return 0.0
+    vectors = vectors.astype(np.float64)
+    norms = np.square(vectors).sum(axis=1)
+    squared_distances = np.full(len(vectors), np.inf)
+    chosen = []
+    for _ in range(count):
+        index = int(squared_distances.argmax())
+        chosen.append(index)
+        candidates = norms - 2 * (vectors @ vectors[index]) + norms[index]
+        np.minimum(squared_distances, candidates, out=squared_distances)
+    return compute_coverage_radius(vectors, vectors[chosen])

@@ -1,0 +1,62 @@
+"""P2: versions are immutable and numbered, and never go backwards."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from refbank.testing.history.events import ManifestRead, Publication, Score, Snapshot
+from refbank.testing.history.model import PartTypeHistory, Timeline, Violation
+
+
+def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
+    """One number has one digest and one content, and each version extends the previous one."""
+    digests: dict[int, set[str | None]] = defaultdict(set)
+    events: list[Score | ManifestRead] = [
+        *history.list_events(Score),
+        *history.list_events(ManifestRead),
+    ]
+    for event in events:
+        digests[event.version].add(event.digest)
+    for snapshot in history.list_events(Snapshot):
+        manifest = snapshot.manifest
+        digests[manifest.version].add(manifest.digest)
+        digests[manifest.version - 1].add(manifest.previous_digest)
+        last = history.snapshots[manifest.version]
+        for field in ("manifest", "contributions", "vector_ids", "vectors_digest"):
+            if getattr(snapshot, field) != getattr(last, field):
+                yield Violation("P2", f"{field} of version={manifest.version} changed")
+    for version, observed in digests.items():
+        if len(observed - {None}) > 1:
+            yield Violation("P2", f"version={version} has the digests {observed - {None}}")
+    for version in range(1, max(digests, default=0) + 1):
+        if version not in history.snapshots:
+            yield Violation("history", f"version={version} has no snapshot")
+
+
+def check_monotonicity(history: PartTypeHistory) -> Iterator[Violation]:
+    """A session's scores never go below its floor, nor the head below any observed version."""
+    scores = history.list_events(Score)
+    events: list[Score | Publication] = [*scores, *history.list_events(Publication)]
+    by_session = defaultdict(list)
+    for event in events:
+        by_session[event.session].append((event.recorded_at, event.version))
+    floors = {session: Timeline(observations) for session, observations in by_session.items()}
+    for score in scores:
+        floor = floors[score.session].get_version_before(score.started_at)
+        prefix = f"session={score.session} got version={score.version} at {score.recorded_at:.3f}"
+        if score.requested_version is None and score.version < floor:
+            yield Violation("P2", f"{prefix}, after version={floor}")
+        if score.requested_version not in (None, score.version):
+            yield Violation("P2", f"{prefix}; it requested version={score.requested_version}")
+    observed = Timeline(
+        [(event.recorded_at, event.version) for event in events]
+        + [(read.recorded_at, read.version) for read in history.list_events(ManifestRead)]
+    )
+    for read in history.head_reads:
+        if read.version < (floor := observed.get_version_before(read.started_at)):
+            yield Violation(
+                "P2",
+                f"the head was version={read.version} at {read.started_at:.3f}, after a client "
+                f"had observed version={floor}",
+            )

@@ -1,0 +1,354 @@
+"""The checker accepts a correct history, and catches each planted violation."""
+
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.ledger import Receipt
+from refbank.protocol.manifests import Manifest
+from refbank.testing.history import HistoryWriter, check_history, events, read_history, reference
+from refbank.testing.history.events import compute_rows_digest, pack_array, unpack_array
+
+CAPACITY, DIMENSION, ROW_COUNT = 20, 6, 30
+PART_TYPE = {"part_type": "door"}
+
+
+def compute_distance_matrix(first, second):
+    return np.linalg.norm(first.astype(np.float64)[:, None] - second[None], axis=2)
+
+
+class ModelCluster:
+    """A correct, sequential implementation that writes a history."""
+
+    def __init__(self):
+        self.events, self.entries, self.blocks, self.banks = [], [], [], {}
+        self.rng, self.now = np.random.default_rng(0), 0.0
+
+    def record(self, event_type, **fields):
+        self.now += 1
+        self.events.append(event_type(recorded_at=self.now, **fields))
+        return self.events[-1]
+
+    def tamper(self, event, **changes):
+        self.events[self.events.index(event)] = replace(event, **changes)
+
+    def submit(self):
+        vectors = self.rng.standard_normal((ROW_COUNT, DIMENSION), np.float32)
+        index, digest = len(self.blocks), compute_rows_digest(vectors)
+        identity = {"station_id": "s", "sequence": index, **PART_TYPE}
+        receipt = Receipt(
+            contribution_id=f"c{index}",
+            digest=digest,
+            row_count=ROW_COUNT,
+            acknowledged_at=0.0,
+            **identity,
+        )
+        self.blocks.append(vectors)
+        self.entries.append(
+            events.ListedContribution(f"c{index}", "s", digest, index * ROW_COUNT, False)
+        )
+        self.record(events.Submission, vectors=pack_array(vectors), **identity)
+        acknowledgement = self.record(
+            events.Acknowledgement, digest=digest, receipt=receipt, **identity
+        )
+        self.read_head()
+        return acknowledgement
+
+    def retract(self, index):
+        for is_acknowledged in (False, True):
+            self.record(
+                events.RetractionCall,
+                contribution_id=f"c{index}",
+                is_acknowledged=is_acknowledged,
+                **PART_TYPE,
+            )
+        self.entries[index] = replace(self.entries[index], is_retracted=True)
+        self.read_head()
+
+    def read_head(self):
+        version = len(self.banks)
+        return self.record(
+            events.ManifestRead,
+            started_at=self.now + 0.5,
+            is_head=True,
+            version=version,
+            digest=f"d{version}" if version else None,
+            **PART_TYPE,
+        )
+
+    def publish(self, entries=None, merged_entries=None, select_index=np.argmax):
+        entries = self.entries if entries is None else entries
+        merged_entries = merged_entries or [entry for entry in entries if not entry.is_retracted]
+        input_ids = np.concatenate(
+            [entry.first_vector_id + np.arange(ROW_COUNT) for entry in merged_entries]
+        )
+        inputs = np.concatenate(self.blocks)[input_ids]
+        matrix, chosen = compute_distance_matrix(inputs, inputs), [0]
+        while len(chosen) < CAPACITY:
+            distances = matrix[chosen].min(axis=0)
+            remaining = np.flatnonzero(distances)
+            chosen.append(remaining[select_index(distances[remaining])])
+        chosen.sort()
+        version = len(self.banks) + 1
+        self.banks[version] = input_ids[chosen], inputs[chosen]
+        manifest = Manifest(
+            format_version=1,
+            version=version,
+            digest=f"d{version}",
+            previous_digest=f"d{version - 1}" if version > 1 else None,
+            dimension=DIMENSION,
+            capacity=CAPACITY,
+            row_count=CAPACITY,
+            contribution_count=len(entries),
+            vector_count=len(entries) * ROW_COUNT,
+            coverage_radius=float(matrix[chosen].min(axis=0).max()),
+            separation=float(min(matrix[pair] for pair in itertools.combinations(chosen, 2))),
+            epsilon=0.01,
+            certified_factor=2.02,
+            raw_patch_factor=None,
+            **dict.fromkeys(["created_at", "filter_threshold", "residual_radius"], 0.0),
+            **dict.fromkeys(["rows_digest", "ledger", "row_changes", "router"], ""),
+            **dict.fromkeys(["level_radii", "shards", "checkpoint"], ()),
+            **PART_TYPE,
+        )
+        return self.record(
+            events.Snapshot,
+            manifest=manifest,
+            contributions=list(entries),
+            vector_ids=pack_array(input_ids[chosen]),
+            vectors_digest=compute_rows_digest(inputs[chosen]),
+            **PART_TYPE,
+        )
+
+    def score(self, version=None, row_slice=slice(None), **fields):
+        version = version or len(self.banks)
+        vector_ids, rows = (array[row_slice] for array in self.banks[version])
+        patches = np.concatenate(self.blocks[:2])
+        matrix = compute_distance_matrix(patches, rows)
+        return self.record(
+            events.Score,
+            session="camera",
+            started_at=self.now + 0.5,
+            patches=pack_array(patches),
+            version=version,
+            digest=f"d{version}",
+            distances=pack_array(matrix.min(axis=1).astype(np.float32)),
+            vector_ids=pack_array(vector_ids[matrix.argmin(axis=1)]),
+            **fields,
+            **PART_TYPE,
+        )
+
+    def assert_caught(self, promise, text):
+        violations = check_history(self.events).violations
+        assert {violation.promise for violation in violations} == {promise}
+        assert any(text in violation.description for violation in violations), violations
+
+
+@pytest.fixture
+def cluster():
+    cluster = ModelCluster()
+    for _ in range(3):
+        cluster.submit()
+        cluster.submit()
+        cluster.publish()
+        cluster.score()
+    return cluster
+
+
+def test_correct_history_passes(cluster):
+    cluster.retract(0)
+    cluster.publish()
+    cluster.score()
+    cluster.score(version=2, requested_version=2)
+    report = check_history(cluster.events)
+    assert report.violations == []
+    assert (report.version_count, report.score_count, report.acknowledged_write_count) == (4, 5, 7)
+    assert report.max_greedy_ratio == pytest.approx(1.0)
+
+
+def test_contribution_that_is_never_published(cluster):
+    cluster.submit()
+    cluster.assert_caught("P1", "missing from the last version")
+
+
+def test_contribution_that_skips_one_version(cluster):
+    cluster.submit()
+    cluster.publish(cluster.entries[:-1])
+    cluster.publish()
+    cluster.assert_caught("P1", "missing from version=4")
+
+
+def test_contribution_dropped_after_publication(cluster):
+    cluster.publish(cluster.entries[1:])
+    cluster.assert_caught("P1", "replaced the entry")
+
+
+def test_duplicate_contribution(cluster):
+    cluster.blocks.append(cluster.blocks[0])
+    duplicate = replace(cluster.entries[0], contribution_id="c6", first_vector_id=6 * ROW_COUNT)
+    cluster.publish([*cluster.entries, duplicate])
+    cluster.assert_caught("P1", "more than once")
+
+
+def test_resend_with_another_receipt(cluster):
+    original = cluster.submit()
+    receipt = replace(original.receipt, acknowledged_at=5.0)
+    cluster.events.append(replace(original, receipt=receipt, recorded_at=cluster.now))
+    cluster.publish()
+    cluster.assert_caught("P1", "a resend returned")
+
+
+def test_corrupt_export(cluster):
+    cluster.tamper(cluster.publish(), vectors_digest="0")
+    cluster.assert_caught("P1", "differ from the submitted vectors")
+
+
+def test_retracted_rows_that_stay(cluster):
+    cluster.retract(0)
+    cluster.publish(merged_entries=cluster.entries)
+    cluster.assert_caught("P1", "retracted or unlisted")
+
+
+def test_ignored_retraction(cluster):
+    entries = list(cluster.entries)
+    cluster.retract(0)
+    cluster.publish(entries)
+    cluster.assert_caught("P1", "the retraction of c0")
+
+
+def test_retraction_without_request(cluster):
+    cluster.entries[0] = replace(cluster.entries[0], is_retracted=True)
+    cluster.publish()
+    cluster.assert_caught("P1", "without a request")
+
+
+def test_version_going_backwards(cluster):
+    cluster.score(version=2)
+    cluster.assert_caught("P2", "after version=3")
+
+
+def test_overlapping_calls_may_return_either_version(cluster):
+    cluster.tamper(cluster.score(version=2), started_at=cluster.now - 2.5)
+    assert check_history(cluster.events).violations == []
+
+
+def test_stale_head(cluster):
+    cluster.tamper(cluster.read_head(), version=2, digest="d2")
+    assert any("the head was" in v.description for v in check_history(cluster.events).violations)
+
+
+def test_one_number_with_two_digests(cluster):
+    cluster.tamper(cluster.score(), digest="other")
+    cluster.assert_caught("P2", "has the digests")
+
+
+def test_mixed_version_answer(cluster):
+    old = unpack_array(cluster.score(version=2, requested_version=2).distances)
+    score = cluster.score()
+    mixed = np.minimum(old, unpack_array(score.distances))
+    cluster.tamper(score, distances=pack_array(mixed))
+    cluster.assert_caught("P3", "wrong distances")
+
+
+def test_answer_from_half_of_the_shards(cluster):
+    cluster.score(row_slice=slice(0, None, 2))
+    cluster.assert_caught("P3", "wrong distances")
+
+
+@pytest.mark.parametrize(
+    ("change_distances", "text"),
+    [
+        (lambda distances: distances[:-1], "distances for 60 patches"),
+        (lambda distances: np.append(distances[:-1], np.nan), "59 distances"),
+        (lambda distances: distances * (1 + 3e-6), "wrong distances"),
+        (lambda distances: np.maximum(distances, 1e-20), "wrong distances"),
+    ],
+)
+def test_incomplete_or_inexact_answer(cluster, change_distances, text):
+    score = cluster.score()
+    cluster.tamper(score, distances=pack_array(change_distances(unpack_array(score.distances))))
+    cluster.assert_caught("P3", text)
+
+
+def test_wrong_nearest_row(cluster):
+    score = cluster.score()
+    cluster.tamper(score, vector_ids=pack_array(unpack_array(score.vector_ids)[::-1]))
+    cluster.assert_caught("P3", "not the nearest")
+
+
+def test_top_count_that_omits_the_maximum(cluster):
+    score = cluster.score(top_count=2 * ROW_COUNT - 1)
+    distances = unpack_array(score.distances)
+    distances[distances.argmax()] = np.nan
+    cluster.tamper(score, distances=pack_array(distances))
+    cluster.assert_caught("P3", "omits a larger distance")
+
+
+@pytest.mark.parametrize(("field", "factor"), [("coverage_radius", 0.999), ("separation", 1.001)])
+def test_false_certificate(cluster, field, factor):
+    snapshot = cluster.publish()
+    changes = {field: getattr(snapshot.manifest, field) * factor}
+    cluster.tamper(snapshot, manifest=replace(snapshot.manifest, **changes))
+    cluster.assert_caught("P4", f"'{field} =")
+
+
+def test_listed_contribution_outside_the_certificate(cluster):
+    cluster.publish(merged_entries=cluster.entries[:1])
+    cluster.assert_caught("P4", "coverage_radius = R")
+
+
+def test_bank_that_misses_the_stated_factor(cluster):
+    cluster.publish(select_index=np.argmin)
+    cluster.assert_caught("P4", "R <= (1 + epsilon) s")
+
+
+def test_approved_patch_that_a_station_lost(cluster):
+    patches = pack_array(np.full((1, DIMENSION), 9.0))
+    cluster.record(events.Coverage, station_id="s", version=3, patches=patches, **PART_TYPE)
+    cluster.assert_caught("P4", "approved patch")
+
+
+def test_late_publication(cluster):
+    cluster.submit()
+    cluster.now += 901
+    cluster.read_head()
+    cluster.publish()
+    cluster.assert_caught("P5", "unpublished for 90")
+
+
+def test_publication_may_wait_for_a_majority(cluster):
+    cluster.submit()
+    cluster.record(events.QuorumChange, has_quorum=False)
+    cluster.now += 5000
+    cluster.record(events.QuorumChange, has_quorum=True)
+    cluster.read_head()
+    cluster.publish()
+    assert check_history(cluster.events).violations == []
+
+
+def test_incomplete_history_does_not_pass(cluster):
+    cluster.tamper(cluster.score(), version=4, digest="d4")
+    cluster.assert_caught("history", "no snapshot")
+    assert check_history([]).violations
+
+
+def test_files_are_merged_and_an_incomplete_line_is_ignored(cluster, tmp_path):
+    writers = itertools.cycle([HistoryWriter(tmp_path, "plant"), HistoryWriter(tmp_path, "plant")])
+    for event in cluster.events:
+        next(writers).record_event(event)
+    path = next(tmp_path.iterdir())
+    path.write_bytes(path.read_bytes() + b'{"type": "Sco')
+    assert read_history(tmp_path) == cluster.events
+    path.write_text('{"format_version": 2}\n')
+    with pytest.raises(InvalidInputError, match="format_version=2"):
+        read_history(tmp_path)
+
+
+def test_reference_is_exact_far_from_the_origin():
+    rows = (1e4 + 1e-3 * np.random.default_rng(1).standard_normal((300, 8))).astype(np.float32)
+    expected = compute_distance_matrix(rows[:100], rows[50:]).min(axis=1)
+    actual = reference.compute_nearest_distances(rows[:100], rows[50:])
+    np.testing.assert_allclose(actual, expected, rtol=1e-12)

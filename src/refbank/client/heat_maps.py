@@ -1,0 +1,49 @@
+"""Renders the patch distances of one part as a PNG image."""
+
+from __future__ import annotations
+
+import math
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import ArrayLike
+from PIL import Image
+
+from refbank.errors import InvalidInputError
+
+_TARGET_SIZE_PIXELS = 512
+_RAMP_COLORS = np.array([(13, 20, 60), (33, 110, 150), (120, 200, 170), (250, 245, 170)])
+ABOVE_THRESHOLD_COLOR = (220, 30, 30)
+MISSING_COLOR = (128, 128, 128)
+
+
+def write_heat_map(
+    distances: ArrayLike,
+    grid_shape: tuple[int, int],
+    path: Path | str,
+    threshold: float | None = None,
+) -> None:
+    """Write one square for each patch of a row-major (height, width) grid.
+
+    The colors run from dark blue at 0 to yellow at `threshold`, or at the largest distance if
+    there is none. Distances above `threshold` are red; NaN, from `top_count`, is gray.
+    """
+    values = np.asarray(distances, np.float64)
+    if len(grid_shape) != 2 or min(grid_shape) < 1 or math.prod(grid_shape) != values.size:
+        raise InvalidInputError(
+            f"grid_shape={grid_shape} does not match {values.size} distances; expected "
+            "(height, width) with height * width equal to the patch count"
+        )
+    if threshold is not None and not 0 <= threshold < math.inf:
+        raise InvalidInputError(f"threshold={threshold}; expected a finite value of at least 0")
+    values = values.reshape(grid_shape)
+    finite_values = np.where(np.isfinite(values), values, 0.0)
+    limit = float(finite_values.max()) if threshold is None else threshold
+    stops = np.linspace(0.0, limit or 1.0, len(_RAMP_COLORS))
+    pixels = np.stack([np.interp(finite_values, stops, ramp) for ramp in _RAMP_COLORS.T], axis=-1)
+    pixels[values > limit] = ABOVE_THRESHOLD_COLOR
+    pixels[np.isnan(values)] = MISSING_COLOR
+    scale = max(1, _TARGET_SIZE_PIXELS // max(grid_shape))
+    image = Image.fromarray(pixels.round().astype(np.uint8))
+    size = (image.width * scale, image.height * scale)
+    image.resize(size, Image.Resampling.NEAREST).save(path, format="PNG")

@@ -1,0 +1,31 @@
+"""Farthest-first selection, the merge tree and the coverage certificate. No I/O."""
+
+from refbank.coreset.greedy import GreedyResult, extend_greedy, select_greedy
+from refbank.coreset.repair import DEFAULT_EPSILON, RepairResult, repair_bank
+from refbank.coreset.sources import ArraySource, VectorSource
+from refbank.coreset.state import CoverageChanges, CoverageState
+from refbank.coreset.tree import (
+    FAN_IN,
+    Summary,
+    create_leaf_summary,
+    merge_summaries,
+    reduce_subtree,
+)
+
+__all__ = [
+    "DEFAULT_EPSILON",
+    "FAN_IN",
+    "ArraySource",
+    "CoverageChanges",
+    "CoverageState",
+    "GreedyResult",
+    "RepairResult",
+    "Summary",
+    "VectorSource",
+    "create_leaf_summary",
+    "extend_greedy",
+    "merge_summaries",
+    "reduce_subtree",
+    "repair_bank",
+    "select_greedy",
+]

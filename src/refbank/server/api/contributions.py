@@ -109,7 +109,7 @@ class ContributionApi:
         deadline = time.monotonic() + query.wait_seconds
         while query.wait_until is not None and time.monotonic() < deadline:
             count = archive.version_changed.count
-            record = await asyncio.to_thread(
+            record = await archive.fetcher.read_locally(
                 archive.store.history.get_contribution, contribution_id
             )
             if record is not None and record.get_event_version(query.wait_until) is not None:
@@ -131,10 +131,12 @@ class ContributionApi:
         vector_id = parse_parameters(request.match_info, VectorPath).vector_id
         archive, _ = await self._open_ledger(request)
         await archive.catch_up(self._node.catalog.heads.get(archive.name))
-        record = await asyncio.to_thread(archive.store.history.trace_vector, vector_id)
+        record = await archive.fetcher.read_locally(archive.store.history.trace_vector, vector_id)
         if record is None:
             await archive.read_head()
-            record = await asyncio.to_thread(archive.store.history.trace_vector, vector_id)
+            record = await archive.fetcher.read_locally(
+                archive.store.history.trace_vector, vector_id
+            )
         if record is None:
             raise NotFoundError(f"part_type={archive.name!r} has no vector_id={vector_id}")
         return create_json_response(record)
@@ -142,4 +144,6 @@ class ContributionApi:
     async def list_stations(self, request: web.Request) -> web.Response:
         archive, _ = await self._open_ledger(request)
         await archive.catch_up(self._node.catalog.heads.get(archive.name))
-        return create_json_response(await asyncio.to_thread(archive.store.history.list_stations))
+        return create_json_response(
+            await archive.fetcher.read_locally(archive.store.history.list_stations)
+        )

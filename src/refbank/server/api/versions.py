@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import os
 from typing import Annotated
 
@@ -116,7 +115,7 @@ class VersionApi:
     async def list_contributions(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, LedgerQuery)
         archive, manifest = await self._find_manifest(request)
-        records = await asyncio.to_thread(
+        records = await archive.fetcher.read_locally(
             archive.store.history.list_contributions,
             manifest.version,
             query.station_id,

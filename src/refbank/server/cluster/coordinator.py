@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.failpoints import trigger_failpoint
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
@@ -77,6 +78,7 @@ class Coordinator:
             deletes=deletes,
             reads=[keys.CATALOG],
         )
+        trigger_failpoint("catalog-after-commit")
         self.catalog.apply_snapshot(result.records)
         await self.announce_changes(position, recipients)
         return result

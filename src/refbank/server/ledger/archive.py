@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
-import logging
 import time
 from collections.abc import Iterable, Sequence
 
@@ -29,8 +27,6 @@ from refbank.storage.blobs import MissingBlobError
 
 RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
-
-logger = logging.getLogger(__name__)
 
 
 class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,7 +61,7 @@ class Archive:
         return self._peers.member.group == self.part_type.group
 
     async def read_manifest(self, digest: str) -> Manifest:
-        return await self.fetcher.read_locally(lambda: self.store.read_manifest(digest))
+        return await self.fetcher.read_locally(self.store.read_manifest, digest)
 
     # Replication
 
@@ -118,9 +114,7 @@ class Archive:
                 digest = manifest.previous_digest
             await self.fetcher.fetch_blobs([manifest.ledger for manifest in missing])
             for manifest in reversed(missing):
-                await self.fetcher.read_locally(
-                    functools.partial(self.store.append_version, manifest)
-                )
+                await self.fetcher.read_locally(self.store.append_version, manifest)
                 self.version = manifest.version
                 self.version_changed.notify()
 

@@ -11,6 +11,7 @@ import asyncio
 import time
 from collections.abc import Iterable
 
+from refbank.failpoints import trigger_failpoint
 from refbank.storage.blobs import BlobStore
 
 _MIN_INTERVAL_SECONDS = 2.0
@@ -45,6 +46,7 @@ class GarbageCollector:
             for digest in unreferenced:
                 version = self._head_versions.setdefault(digest, head_version)
                 if max(version, self._startup_version) < indexed_version:
+                    trigger_failpoint("collection-before-delete")
                     await asyncio.to_thread(self._blobs.delete, digest)
             self._head_versions = {
                 digest: version

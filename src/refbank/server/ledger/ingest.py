@@ -14,6 +14,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from blake3 import blake3
 
+from refbank.banks.contributions import compute_vectors_digest
 from refbank.errors import ConflictError, NotFoundError, OverloadedError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
@@ -83,7 +84,7 @@ class Ingest:
         query: ContributionQuery,
         digest: str,
     ) -> Receipt | None:
-        published = await asyncio.to_thread(
+        published = await self._archive.fetcher.read_locally(
             self._history.find_duplicate, query.station_id, query.sequence, digest
         )
         receipts = [record.receipt for record in published] + [
@@ -100,7 +101,7 @@ class Ingest:
         return receipts[0] if receipts else None
 
     async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
-        digest = await asyncio.to_thread(lambda: blake3(vectors.data.cast("B")).hexdigest())
+        digest = await asyncio.to_thread(compute_vectors_digest, vectors)
         # One station's equal vectors are one contribution, whatever their sequence.
         identity = f"{self._name}/{query.station_id}/{digest}"
         contribution_id = blake3(identity.encode()).hexdigest(16)
@@ -146,7 +147,9 @@ class Ingest:
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         retraction_key = keys.format_retraction_key(self._name, contribution_id)
         seen = await self._read_ledger([entry_key, retraction_key])
-        record = await asyncio.to_thread(self._history.get_contribution, contribution_id)
+        record = await self._archive.fetcher.read_locally(
+            self._history.get_contribution, contribution_id
+        )
         if record is None and entry_key in seen.records:
             entry = msgspec.json.decode(seen.records[entry_key].value, type=Contribution)
             record = ContributionRecord(

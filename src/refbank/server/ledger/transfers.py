@@ -6,7 +6,7 @@ import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Member
@@ -17,6 +17,7 @@ from refbank.server.concurrency import SingleFlight
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
 T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 
 _CONCURRENT_TRANSFER_COUNT = 8
 _TRANSFER_TIMEOUT_SECONDS = 3600.0
@@ -63,9 +64,9 @@ class BlobFetcher:
                 fetched.add(error.digest)
                 await self.fetch_blobs([error.digest], source_id)
 
-    async def read_locally(self, function: Callable[[], T]) -> T:
+    async def read_locally(self, function: Callable[[*Ts], T], *arguments: *Ts) -> T:
         """Like `run_with_blobs`, for a blocking function, which runs in a thread."""
-        return await self.run_with_blobs(lambda: asyncio.to_thread(function))
+        return await self.run_with_blobs(lambda: asyncio.to_thread(function, *arguments))
 
     def _list_sources(self, digest: str, source_id: str | None) -> list[tuple[Member, bool]]:
         """Return the nodes to ask, each with whether it should fetch the blob on our behalf."""

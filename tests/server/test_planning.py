@@ -1,0 +1,77 @@
+from collections import Counter
+
+import pytest
+
+from refbank.protocol.messages import Member, PartType, PartTypeSettings
+from refbank.server.scoring.planning import Demand, Host, plan_placement
+
+GIB = 2**30
+
+
+def create_hosts(count, memory_bytes=16 * GIB, core_count=4):
+    members = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(count)]
+    return [Host(member, core_count, memory_bytes) for member in members]
+
+
+def create_demand(name, core_count=0.0, **settings):
+    part_type = PartType(
+        name=name,
+        dimension=256,
+        capacity=2_000_000,
+        extractor_id=None,
+        epsilon=0.01,
+        shard_count=4,
+        group="main",
+        settings=PartTypeSettings(**settings),
+    )
+    return Demand(part_type, 2_000_000, core_count)
+
+
+def count_replicas(assignment):
+    counts = Counter(shard for shards in assignment.values() for shard in shards)
+    return min(counts[shard] for shard in range(4))
+
+
+def test_shards_share_a_node_when_they_fit():
+    plan = plan_placement(create_hosts(5), [create_demand("a")])
+    assert list(plan["a"].values()) == [(0, 1, 2, 3)] * 2
+
+
+def test_shards_spread_when_no_node_can_hold_the_bank():
+    plan = plan_placement(create_hosts(5, memory_bytes=1.3 * GIB), [create_demand("a")])
+    assert count_replicas(plan["a"]) == 2
+    assert max(map(len, plan["a"].values())) == 2
+
+
+@pytest.mark.parametrize("host_count", [1, 2, 3, 5, 8])
+def test_shard_limit_yields_to_availability(host_count):
+    plan = plan_placement(create_hosts(host_count), [create_demand("a", max_shards_per_node=1)])
+    assert count_replicas(plan["a"]) == min(host_count, 2)
+    assert len(plan["a"]) == host_count
+
+
+def test_fleet_fits_its_memory_and_busy_part_types_get_more_replicas():
+    hosts = create_hosts(20)
+    demands = [create_demand(f"p{index}", 6 / (index + 1)) for index in range(30)]
+    plan = plan_placement(hosts, demands)
+    assert min(map(count_replicas, plan.values())) == 2
+    assert count_replicas(plan["p0"]) >= 5
+    for host in hosts:
+        used = sum(
+            len(plan[d.part_type.name].get(host.member, ())) * d.shard_bytes for d in demands
+        )
+        assert used <= host.memory_bytes
+
+
+def test_every_part_type_gets_one_replica_before_any_gets_two():
+    demands = [create_demand(f"p{index}", 3.0) for index in range(6)]
+    plan = plan_placement(create_hosts(2, memory_bytes=6 * GIB), demands)
+    assert [count_replicas(assignment) for assignment in plan.values()] == [1] * 6
+
+
+def test_losing_a_node_moves_only_its_replicas():
+    hosts, demands = create_hosts(20, 64 * GIB), [create_demand(f"p{i}") for i in range(30)]
+    before, after = plan_placement(hosts, demands), plan_placement(hosts[1:], demands)
+    for name, assignment in before.items():
+        assert assignment.keys() - after[name].keys() <= {hosts[0].member}
+        assert count_replicas(after[name]) == 2

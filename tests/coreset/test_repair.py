@@ -214,3 +214,9 @@ def test_unknown_format_version_is_refused():
     arrays = {**CoverageState.create_empty().get_arrays(), "format_version": np.array([99])}
     with pytest.raises(InvalidInputError, match="format_version=99"):
         CoverageState.from_arrays(arrays)
+
+
+def test_retraction_invalidates_distances_of_reduced_proposal(create_bank):
+    bank = create_bank(2)
+    bank.merge([0, 500])
+    assert bank.merge([1, 1, 1], retracted_ids=[0]).separation == 499

@@ -107,10 +107,10 @@ class _Repair:
         self.round_count = 0
 
     def insert_proposal(self, proposal: Summary) -> None:
-        state = self._bank.state
-        is_kept = state.statuses[proposal.vector_ids] == COVERED
-        vector_ids = proposal.vector_ids[is_kept]
-        if len(proposal.selection_distances) and is_kept.all():
+        state, vector_ids = self._bank.state, proposal.vector_ids
+        # A retraction of a proposed vector or of its covering row invalidates the recorded order.
+        is_current = np.array_equal(state.distances[vector_ids], proposal.bank_distances)
+        if len(proposal.selection_distances) and is_current:
             covering_ids = proposal.selection_covering_ids
             covering_ids = np.where(covering_ids >= 0, covering_ids, state.covering_ids[vector_ids])
             self._insert_prefix(vector_ids, covering_ids, proposal.selection_distances)

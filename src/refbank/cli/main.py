@@ -12,8 +12,17 @@ from refbank.errors import RefbankError
 
 # name: ("module:function or Typer group" within this package, summary)
 COMMANDS = {
+    "demo": ("demo.command:run_demo", "Run the whole main job on a temporary local cluster."),
     "cluster": ("cluster:application", "Start a local cluster, or configure separate machines."),
     "node": ("node:run_node_command", "Run one node."),
+    "part-type": ("part_type:application", "Create, list and configure part types."),
+    "contribute": ("contribute:contribute_file", "Upload a .npy file of normal vectors."),
+    "score": ("score:score_file", "Score the patches in a .npy file."),
+    "status": ("status:print_status", "Show the nodes and part types."),
+    "versions": ("versions:list_versions", "List a part type's versions."),
+    "export": ("export:export_version", "Write a version's rows to a .npy file."),
+    "contributions": ("contributions:application", "List, trace and retract contributions."),
+    "credential": ("credential:application", "Issue, list and revoke credentials."),
 }
 
 

@@ -3,19 +3,15 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
+from typing import TypeVar
 
 import msgspec
-from rich import box, progress
+from rich import progress
 from rich.console import Console
-from rich.table import Table
 
-_UNLIMITED_WIDTH = 10_000
-
-
-def create_console(*, stderr: bool = False, width: int | None = None) -> Console:
-    return Console(stderr=stderr, width=width, markup=False, emoji=False, highlight=False)
+T = TypeVar("T")
 
 
 def format_value(value: object) -> str:
@@ -45,13 +41,16 @@ def print_json(value: object) -> None:
 
 
 def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Print a table. Cells are never truncated or wrapped, so that IDs can be copied."""
-    table = Table(
-        *columns, box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False, padding=(0, 1, 0, 0)
-    )
-    for row in rows:
-        table.add_row(*map(format_value, row))
-    create_console(width=_UNLIMITED_WIDTH).print(table)
+    """Print aligned columns. Cells are never truncated or wrapped, so that IDs can be copied."""
+    lines = [list(columns), *([format_value(value) for value in row] for row in rows)]
+    widths = [max(map(len, cells)) for cells in zip(*lines, strict=True)]
+    for cells in lines:
+        print("  ".join(map(str.ljust, cells, widths)).rstrip())
+
+
+def print_records(columns: Mapping[str, Callable[[T], object]], records: Iterable[T]) -> None:
+    """Print a table with one row for each record; `columns` maps headings to getters."""
+    print_table(list(columns), ([get(record) for get in columns.values()] for record in records))
 
 
 def print_fields(fields: Mapping[str, object]) -> None:
@@ -67,7 +66,7 @@ def create_progress() -> progress.Progress:
         progress.BarColumn(),
         progress.TaskProgressColumn(),
         progress.TimeElapsedColumn(),
-        console=create_console(stderr=True),
+        console=Console(stderr=True, markup=False, highlight=False),
         transient=True,
         redirect_stdout=sys.stdout.isatty(),
         disable=not sys.stderr.isatty(),

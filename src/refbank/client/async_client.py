@@ -333,7 +333,12 @@ class AsyncClient:
         return await self._request("GET", path, list[Manifest], timeout_seconds, query=query)
 
     async def export_vectors(
-        self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        version: int | None = None,
+        *,
+        report_progress: Callable[[int], object] = lambda row_count: None,
+        timeout_seconds: float = TIMEOUT,
     ) -> Vectors:
         """Return the rows of a version by ascending vector ID. The timeout is for each page."""
         manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
@@ -344,6 +349,7 @@ class AsyncClient:
             query = {"offset": offset, "limit": limit}
             body = await self._connection.request_bytes("GET", path, timeout_seconds, query=query)
             vectors[offset : offset + limit] = decode_array(body)
+            report_progress(min(offset + limit, manifest.row_count))
         return vectors
 
     async def _request_ids(self, path: str, timeout_seconds: float, **query: int) -> VectorIds:

@@ -1,0 +1,120 @@
+"""`refbank contribute`: uploads one array of any size."""
+
+from __future__ import annotations
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from blake3 import blake3
+
+from refbank.cli.array_files import convert_slice, read_array
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    ExtractorOption,
+    JsonOption,
+    PartTypeArgument,
+    open_client,
+)
+from refbank.cli.output import create_progress, print_json, print_records
+from refbank.client.async_client import PUBLICATION_TIMEOUT_SECONDS
+from refbank.client.sync_client import Client
+from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.ledger import Receipt
+from refbank.vectors import reshape_to_rows
+
+# Fixed, because a resumed upload must split the file at the same rows.
+CHUNK_BYTES = 32 * 2**20
+_SEQUENCE_DIGIT_COUNT = 13  # 52 bits, which JSON parsers that use float64 keep exactly
+
+
+def _list_published_receipts(client: Client, part_type: str, station_id: str) -> dict[str, Receipt]:
+    """Return the station's receipts by digest."""
+    try:
+        records = client.list_contributions(part_type, station_id=station_id)
+    except NotFoundError:  # no version yet
+        return {}
+    return {record.receipt.digest: record.receipt for record in records}
+
+
+def contribute_file(
+    part_type: PartTypeArgument,
+    file: Annotated[Path, typer.Argument(help=".npy array whose last axis is the dimension.")],
+    station_id: Annotated[
+        str, typer.Option(help="Contributor; a station's credential permits only its own ID.")
+    ] = "import",
+    sequence: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            help="Sequence of the first contribution; later ones count up.",
+            show_default="derived from the content",
+        ),
+    ] = None,
+    extractor_id: ExtractorOption = None,
+    wait: Annotated[bool, typer.Option(help="Wait until a version lists the whole file.")] = True,
+    timeout_seconds: Annotated[
+        float, typer.Option(min=0, help="Limit for each upload and for each publication.")
+    ] = PUBLICATION_TIMEOUT_SECONDS,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Upload normal vectors, such as an existing (N, D) memory bank, in 32 MiB contributions.
+
+    The whole file is checked first. To resume, repeat the command: nothing is counted twice.
+    """
+    array = read_array(file)
+    with open_client(config) as client, create_progress() as progress:
+        dimension = client.get_part_type(part_type).dimension
+        rows = reshape_to_rows(array, dimension, name=str(file))
+        if len(rows) == 0:
+            raise InvalidInputError(f"{file} is empty; expected at least one row")
+        chunk_row_count = CHUNK_BYTES // (4 * dimension)
+        starts = range(0, len(rows), chunk_row_count)
+        digests = [
+            blake3(convert_slice(rows, start, chunk_row_count, file).data.cast("B")).hexdigest()
+            for start in progress.track(starts, description="Checking")
+        ]
+        published = _list_published_receipts(client, part_type, station_id)
+        receipts = []
+        for index, start in enumerate(progress.track(starts, description="Uploading")):
+            derived_sequence = int(digests[index][:_SEQUENCE_DIGIT_COUNT], 16)
+            receipts.append(
+                published.get(digests[index])
+                or client.submit_contribution(
+                    part_type,
+                    convert_slice(rows, start, chunk_row_count, file),
+                    station_id=station_id,
+                    sequence=derived_sequence if sequence is None else sequence + index,
+                    extractor_id=extractor_id,
+                    timeout_seconds=timeout_seconds,
+                )
+            )
+        version = None
+        if wait:
+            version = max(
+                client.wait_until_published(receipt, timeout_seconds)
+                for receipt in progress.track(receipts, description="Merging")
+            )
+        retracted_ids = [
+            receipt.contribution_id
+            for receipt in receipts
+            if client.get_contribution(part_type, receipt.contribution_id).retraction
+        ]
+    for contribution_id in retracted_ids:
+        print(f"warning: contribution {contribution_id} is retracted for good", file=sys.stderr)
+    if as_json:
+        print_json({"receipts": receipts, "version": version})
+        return
+    print_records(
+        {
+            "Contribution": lambda r: r.contribution_id,
+            "Station": lambda r: r.station_id,
+            "Sequence": lambda r: r.sequence,
+            "Rows": lambda r: r.row_count,
+        },
+        receipts,
+    )
+    print(f"\nListed since version {version}." if wait else "\nAcknowledged.")

@@ -1,0 +1,103 @@
+"""`refbank credential`. A token is written only to a file that its owner alone can read."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.output import print_json, print_records
+from refbank.deployment.cluster_directory import write_config_file
+from refbank.errors import ConflictError, InvalidInputError
+from refbank.files import create_directory, write_file_atomically
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import Credential
+
+application = typer.Typer()
+
+
+def _print_credentials(credentials: Sequence[Credential]) -> None:
+    print_records(
+        {
+            "Credential": lambda c: c.credential_id,
+            "Role": lambda c: c.role,
+            "Subject": lambda c: c.subject,
+            "Revoked": lambda c: c.revoked,
+        },
+        credentials,
+    )
+
+
+@application.command("create")
+def create_credential(
+    subject: Annotated[str, typer.Argument(help="Station ID, or a person's or program's name.")],
+    role: Annotated[
+        Literal["station", "reader", "admin"], typer.Option(help="What the credential permits.")
+    ] = "station",
+    site: Annotated[
+        str | None, typer.Option(help="The station's plant, whose nodes it prefers.")
+    ] = None,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option("--output-directory", "-o", help="For the files.", show_default="./SUBJECT"),
+    ] = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Issue a credential, and write client.toml and ca.crt for its holder."""
+    directory = output_directory or Path(validate_name(subject, "subject"))
+    config_path, certificate_path = directory / "client.toml", directory / "ca.crt"
+    for path in (config_path, certificate_path):
+        if path.exists():
+            raise ConflictError(f"{path} exists; choose another --output-directory")
+    with open_client(config) as client:
+        members = [node.member for node in client.get_status().nodes]
+        if site is not None and site not in (sites := sorted({m.site for m in members})):
+            raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
+        create_directory(directory.absolute())
+        issued = client.create_credential(role, subject)
+    ca_certificate = read_config_file(config, ClientConfig).ca_certificate
+    if ca_certificate is not None:
+        write_file_atomically(certificate_path, ca_certificate.read_bytes())
+    site_urls = [member.url for member in members if member.site == site]
+    storage_urls = [member.url for member in members if member.group is not None]
+    write_config_file(
+        config_path,
+        ClientConfig(
+            endpoints=tuple(dict.fromkeys(site_urls + storage_urls)),
+            token=issued.token,
+            ca_certificate=ca_certificate and Path(certificate_path.name),
+            site=site,
+        ),
+    )
+    if as_json:
+        print_json({"credential": issued.credential, "client_config": str(config_path)})
+    else:
+        _print_credentials([issued.credential])
+        print(f"\nThe token is in {config_path}; the cluster keeps no copy.")
+
+
+@application.command("list")
+def list_credentials(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
+    """List the issued credentials, without their tokens."""
+    with open_client(config) as client:
+        (print_json if as_json else _print_credentials)(client.list_credentials())
+
+
+@application.command("revoke")
+def revoke_credential(
+    credential_id: Annotated[str, typer.Argument(help="ID from `create` or `list`.")],
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke a credential for good."""
+    with open_client(config) as client:
+        credential = client.revoke_credential(credential_id)
+    if as_json:
+        print_json(credential)
+    else:
+        _print_credentials([credential])

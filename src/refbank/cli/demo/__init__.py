@@ -1,0 +1,1 @@
+"""`refbank demo`: the whole main job on a temporary local cluster."""

@@ -1,0 +1,153 @@
+"""`refbank part-type`."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+import typer
+
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    ExtractorOption,
+    JsonOption,
+    PartTypeArgument,
+    open_client,
+)
+from refbank.cli.output import print_json, print_records
+from refbank.client.sync_client import Client
+from refbank.errors import InvalidInputError
+from refbank.protocol.messages import DEFAULT_CAPACITY, DEFAULT_EPSILON, PartType
+
+application = typer.Typer()
+
+VersionArgument = Annotated[int, typer.Argument(min=1, help="Version number.")]
+
+
+def _print_part_types(part_types: Sequence[PartType]) -> None:
+    print_records(
+        {
+            "Name": lambda p: p.name,
+            "Dimension": lambda p: p.dimension,
+            "Capacity": lambda p: p.capacity,
+            "Extractor": lambda p: p.extractor_id,
+            "Group": lambda p: p.group,
+            "Shards": lambda p: p.shard_count,
+            "Replicas": lambda p: p.settings.replica_count,
+            "Shards/node": lambda p: p.settings.max_shards_per_node,
+            "Sites": lambda p: p.settings.sites,
+            "Pinned": lambda p: p.settings.pinned_versions,
+        },
+        part_types,
+    )
+
+
+def _print_part_type(part_type: PartType, as_json: bool) -> None:
+    if as_json:
+        print_json(part_type)
+    else:
+        _print_part_types([part_type])
+
+
+def _update_settings(client: Client, part_type: PartType, **changes: object) -> PartType:
+    settings = msgspec.structs.replace(part_type.settings, **changes)
+    return client.configure_part_type(part_type.name, settings)
+
+
+@application.command("create")
+def create_part_type(
+    name: PartTypeArgument,
+    dimension: Annotated[int, typer.Option(help="Length of one feature vector.")] = 256,
+    capacity: Annotated[int, typer.Option(help="Maximum rows in the bank.")] = DEFAULT_CAPACITY,
+    extractor_id: ExtractorOption = None,
+    epsilon: Annotated[
+        float, typer.Option(help="The certified factor is at most 2 (1 + epsilon).")
+    ] = DEFAULT_EPSILON,
+    shard_count: Annotated[
+        int | None, typer.Option(help="Number of shards.", show_default="from the capacity")
+    ] = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Create a part type. Repeating the command with the same values changes nothing."""
+    with open_client(config) as client:
+        part_type = client.create_part_type(
+            name,
+            dimension,
+            capacity,
+            extractor_id=extractor_id,
+            epsilon=epsilon,
+            shard_count=shard_count,
+        )
+    _print_part_type(part_type, as_json)
+
+
+@application.command("list")
+def list_part_types(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
+    """List all part types."""
+    with open_client(config) as client:
+        (print_json if as_json else _print_part_types)(client.list_part_types())
+
+
+@application.command("configure")
+def configure_part_type(
+    name: PartTypeArgument,
+    replica_count: Annotated[
+        int | None, typer.Option(min=2, help="Minimum replicas of each shard at each site.")
+    ] = None,
+    max_shards_per_node: Annotated[
+        int | None, typer.Option(min=0, help="Spread the shards; 0 means as many as fit.")
+    ] = None,
+    add_site: Annotated[
+        list[str] | None, typer.Option(help="Load the bank on this site's scoring nodes.")
+    ] = None,
+    remove_site: Annotated[list[str] | None, typer.Option(help="Undo --add-site.")] = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Change where the shards are loaded. Settings that are not given stay as they are."""
+    with open_client(config) as client:
+        part_type = client.get_part_type(name)
+        known_sites = {node.member.site for node in client.get_status().nodes}
+        if unknown_sites := set(add_site or ()) - known_sites:
+            raise InvalidInputError(
+                f"no node has site={min(unknown_sites)!r}; the sites are {sorted(known_sites)}"
+            )
+        sites = {*part_type.settings.sites, *(add_site or ())} - set(remove_site or ())
+        changes: dict[str, object] = {"sites": tuple(sorted(sites))}
+        if replica_count is not None:
+            changes["replica_count"] = replica_count
+        if max_shards_per_node is not None:
+            changes["max_shards_per_node"] = max_shards_per_node or None
+        _print_part_type(_update_settings(client, part_type, **changes), as_json)
+
+
+@application.command("pin")
+def pin_version(
+    name: PartTypeArgument,
+    version: VersionArgument,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep a version loaded, so that scoring on it stays fast."""
+    with open_client(config) as client:
+        client.get_manifest(name, version)
+        part_type = client.get_part_type(name)
+        versions = tuple(sorted({*part_type.settings.pinned_versions, version}))
+        _print_part_type(_update_settings(client, part_type, pinned_versions=versions), as_json)
+
+
+@application.command("unpin")
+def unpin_version(
+    name: PartTypeArgument,
+    version: VersionArgument,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Let the nodes unload a pinned version. It can still be scored on and exported."""
+    with open_client(config) as client:
+        part_type = client.get_part_type(name)
+        versions = tuple(v for v in part_type.settings.pinned_versions if v != version)
+        _print_part_type(_update_settings(client, part_type, pinned_versions=versions), as_json)

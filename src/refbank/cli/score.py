@@ -1,0 +1,157 @@
+"""`refbank score`."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import typer
+
+from refbank.cli.array_files import convert_slice, read_array, write_array
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    ExtractorOption,
+    JsonOption,
+    PartTypeArgument,
+    VersionOption,
+    open_client,
+)
+from refbank.cli.output import create_progress, print_json, print_records
+from refbank.errors import InvalidInputError
+from refbank.protocol.scores import ScoreResult
+from refbank.vectors import reshape_to_rows
+
+_CHUNK_BYTES = 32 * 2**20
+
+
+class PartScore(msgspec.Struct, frozen=True):
+    part_index: int
+    score: float  # the largest patch distance
+    patch_index: int  # of that patch, within the part
+    vector_id: int  # its nearest bank row
+
+
+def _summarize_part(part_index: int, result: ScoreResult) -> PartScore:
+    index = int(np.nanargmax(result.distances))
+    return PartScore(
+        part_index, float(result.distances[index]), index, int(result.vector_ids[index])
+    )
+
+
+def _join_results(results: Sequence[ScoreResult]) -> ScoreResult:
+    return ScoreResult(
+        results[0].version,
+        results[0].digest,
+        np.concatenate([result.distances for result in results]),
+        np.concatenate([result.vector_ids for result in results]),
+    )
+
+
+def _create_heat_map_writer(
+    path: Path, shape: tuple[int, ...], grid: tuple[int, int] | None, threshold: float | None
+) -> Callable[[Sequence[ScoreResult]], None]:
+    """Check the arguments before anything is scored. A batch gets one numbered file a part."""
+    from refbank.client.heat_maps import write_heat_map  # Pillow is slow to import.
+
+    part_shape = shape[-3:-1]
+    if grid is None and len(part_shape) != 2:
+        raise InvalidInputError("--heat-map needs an (H, W, C) array, or --grid H W")
+    grid_shape = grid or (part_shape[0], part_shape[1])
+    if min(grid_shape) < 1 or math.prod(grid_shape) != math.prod(part_shape):
+        raise InvalidInputError(f"--grid={grid} does not match {math.prod(part_shape)} patches")
+
+    def write_heat_maps(parts: Sequence[ScoreResult]) -> None:
+        for index, part in enumerate(parts):
+            part_path = path.with_stem(f"{path.stem}-{index}") if len(shape) > 3 else path
+            write_heat_map(part.distances, grid_shape, part_path, threshold)
+
+    return write_heat_maps
+
+
+def score_file(
+    part_type: PartTypeArgument,
+    file: Annotated[
+        Path, typer.Argument(help=".npy array: one part (N, C) or (H, W, C); a batch (B, H, W, C).")
+    ],
+    version: VersionOption = None,
+    top_count: Annotated[
+        int | None, typer.Option(min=1, help="Compute only each part's largest distances.")
+    ] = None,
+    extractor_id: ExtractorOption = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help=".npy file for all patch distances.")
+    ] = None,
+    heat_map: Annotated[Path | None, typer.Option(help="PNG file for the distances.")] = None,
+    grid: Annotated[
+        tuple[int, int] | None, typer.Option(metavar="H W", help="Patch grid of an (N, C) array.")
+    ] = None,
+    threshold: Annotated[
+        float | None, typer.Option(min=0, help="The heat map shows larger distances in red.")
+    ] = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Print each part's score: the largest exact distance from one of its patches to the bank.
+
+    All parts are scored on one version. --json adds every patch's distance and nearest row.
+    """
+    array = read_array(file)
+    rows = reshape_to_rows(array, name=str(file))
+    if len(rows) == 0:
+        raise InvalidInputError(f"{file} is empty; expected at least one row")
+    if heat_map is None and (grid, threshold) != (None, None):
+        raise InvalidInputError("--grid and --threshold apply only to --heat-map")
+    write_heat_maps = heat_map and _create_heat_map_writer(heat_map, array.shape, grid, threshold)
+    patch_count = math.prod(array.shape[-3:-1])
+    chunk_row_count = _CHUNK_BYTES // (4 * rows.shape[1])
+    parts = []
+    with open_client(config) as client, create_progress() as progress:
+        task = progress.add_task("Scoring", total=len(rows))
+        for part_start in range(0, len(rows), patch_count):
+            part_end, chunks = part_start + patch_count, []
+            for start in range(part_start, part_end, chunk_row_count):
+                patches = convert_slice(rows, start, min(chunk_row_count, part_end - start), file)
+                result = client.score_patches(
+                    part_type,
+                    patches,
+                    version=version,
+                    top_count=top_count,
+                    extractor_id=extractor_id,
+                )
+                version = result.version
+                chunks.append(result)
+                progress.advance(task, len(patches))
+            parts.append(_join_results(chunks).finalize(top_count))
+
+    result = _join_results(parts)
+    scores = [_summarize_part(index, part) for index, part in enumerate(parts)]
+    if output is not None:
+        write_array(output, result.distances.reshape(array.shape[:-1]))
+    if write_heat_maps is not None:
+        write_heat_maps(parts)
+    if as_json:
+        print_json(
+            {
+                "version": result.version,
+                "digest": result.digest,
+                "parts": scores,
+                "distances": result.distances.tolist(),
+                "vector_ids": result.vector_ids.tolist(),
+            }
+        )
+        return
+    print_records(
+        {
+            "Part": lambda s: s.part_index,
+            "Score": lambda s: s.score,
+            "Patch": lambda s: s.patch_index,
+            "Nearest vector": lambda s: s.vector_id,
+            "Version": lambda _: version,
+        },
+        scores,
+    )

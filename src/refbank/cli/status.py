@@ -1,0 +1,67 @@
+"""`refbank status`."""
+
+from __future__ import annotations
+
+import time
+from typing import Annotated
+
+import typer
+
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.output import format_time, print_json, print_records
+from refbank.protocol.messages import NodeStatus, PartTypeStatus
+
+
+def _format_state(node: NodeStatus) -> str:
+    if not node.live:
+        return "down"
+    return "up" if node.admitted else "catching up"
+
+
+def _compute_pending_seconds(status: PartTypeStatus) -> int | None:
+    if status.oldest_pending_at is None:
+        return None
+    return max(round(time.time() - status.oldest_pending_at), 0)
+
+
+def print_status(
+    timeout_seconds: Annotated[float, typer.Option(min=0, help="Limit for the request.")] = 10.0,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the nodes, and each part type's version, backlog, replicas and load."""
+    with open_client(config) as client:
+        status = client.get_status(timeout_seconds=timeout_seconds)
+    if as_json:
+        print_json(status)
+        return
+    print("Quorum: yes\n" if status.has_quorum else "Quorum: NO; publishing waits\n")
+    print_records(
+        {
+            "Node": lambda n: n.member.node_id,
+            "State": _format_state,
+            "URL": lambda n: n.member.url,
+            "Site": lambda n: n.member.site,
+            "Group": lambda n: n.member.group,
+            "Voting": lambda n: n.member.voting,
+            "Shards": lambda n: sum(map(len, n.loaded_shards.values())),
+            "MiB": lambda n: n.resident_bytes // 2**20,
+        },
+        status.nodes,
+    )
+    print()
+    print_records(
+        {
+            "Part type": lambda p: p.part_type.name,
+            "Version": lambda p: p.version,
+            "Published": lambda p: format_time(p.published_at),
+            "Rows": lambda p: p.row_count,
+            "Radius": lambda p: p.coverage_radius,
+            "Pending": lambda p: p.pending_count,
+            "Oldest s": _compute_pending_seconds,
+            "Replicas": lambda p: p.live_replica_count,
+            "Parts/s": lambda p: round(p.parts_per_second, 1),
+            "p99 ms": lambda p: p.latency_p99_seconds and round(1000 * p.latency_p99_seconds, 1),
+        },
+        status.part_types,
+    )

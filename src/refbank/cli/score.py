@@ -106,7 +106,9 @@ def score_file(
         raise InvalidInputError(f"{file} is empty; expected at least one row")
     if heat_map is None and (grid, threshold) != (None, None):
         raise InvalidInputError("--grid and --threshold apply only to --heat-map")
-    write_heat_maps = heat_map and _create_heat_map_writer(heat_map, array.shape, grid, threshold)
+    write_heat_maps = None
+    if heat_map is not None:
+        write_heat_maps = _create_heat_map_writer(heat_map, array.shape, grid, threshold)
     patch_count = math.prod(array.shape[-3:-1])
     chunk_row_count = _CHUNK_BYTES // (4 * rows.shape[1])
     parts = []

@@ -97,7 +97,10 @@ class Scenario:
         for upload in list(self._uploads.values())[::3]:
             original = upload.receipt
             resent = self._client.submit_contribution(
-                PART_TYPE, upload.vectors, station_id=original.station_id, sequence=original.sequence
+                PART_TYPE,
+                upload.vectors,
+                station_id=original.station_id,
+                sequence=original.sequence,
             )
             self._resends.append((original, resent))
 

@@ -30,7 +30,7 @@ CONTRIBUTION_DTYPE = np.dtype(
         ("sequence", "<i8"),
         ("acknowledged_at", "<f8"),
         ("residual_radius", "<f8"),
-        ("id_key", "<u8"),
+        ("id_key", "S16"),
         ("digest_key", "<u8"),
         ("station_index", "<i8"),
         ("blob", "V32"),
@@ -80,21 +80,23 @@ class VectorReader:
     def __init__(self, blobs: BlobStore, table: ContributionTable, dimension: int) -> None:
         self._blobs, self._table, self.dimension = blobs, table, dimension
         self._first_ids = np.ascontiguousarray(table["first_vector_id"])
-        self.vector_count = int(table["row_count"].sum())
+        first_id = int(self._first_ids[0]) if len(table) else 0
+        self._id_range = range(first_id, first_id + int(table["row_count"].sum()))
         self._record_bytes = 4 * (dimension + 2)
 
     def read_vectors(self, vector_ids: VectorIds) -> Vectors:
         """Return the verified rows of `vector_ids`, which may be in any order."""
-        if len(vector_ids) and not 0 <= vector_ids.min() <= vector_ids.max() < self.vector_count:
+        start, stop = self._id_range.start, self._id_range.stop
+        if len(vector_ids) and not start <= vector_ids.min() <= vector_ids.max() < stop:
             raise NotFoundError(
                 f"vector_ids range from {vector_ids.min()} to {vector_ids.max()}; "
-                f"expected 0 to {self.vector_count - 1}"
+                f"expected {start} to {stop - 1}"
             )
         vectors = np.empty((len(vector_ids), self.dimension), np.float32)
         order = np.argsort(vector_ids, kind="stable")
         batch_size = _BATCH_BYTES // self._record_bytes
-        for start in range(0, len(order), batch_size):
-            positions = order[start : start + batch_size]
+        for offset in range(0, len(order), batch_size):
+            positions = order[offset : offset + batch_size]
             vectors[positions] = self._read_batch(vector_ids[positions])
         return vectors
 

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable, compute_digest_key
 from refbank.errors import ConflictError
-from refbank.protocol.ledger import ContributionRecord, LedgerChunk, LedgerEntry
+from refbank.protocol.ledger import ContributionRecord, LedgerChunk, LedgerEntry, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import StationStatus
 
@@ -46,8 +46,8 @@ class _Frame(msgspec.Struct, array_like=True, gc=False):
     retracted_indices: list[int]
 
 
-def compute_id_key(contribution_id: str) -> int:
-    return int.from_bytes(blake3(contribution_id.encode(errors="replace")).digest(8), "little")
+def compute_id_key(contribution_id: str) -> bytes:
+    return blake3(contribution_id.encode(errors="replace")).digest(16)
 
 
 def create_table(entries: Sequence[LedgerEntry], version: int) -> ContributionTable:
@@ -150,7 +150,7 @@ class History:
             retracted_indices = []
             if chunk.retractions:
                 keys = np.concatenate([self._table["id_key"], table["id_key"]])
-                retracted_indices = find_retracted_indices(keys, chunk)
+                retracted_indices = find_retracted_indices(keys, chunk.retractions)
             digests = VersionDigests(
                 manifest.version, manifest.digest, manifest.ledger, manifest.row_changes
             )
@@ -246,9 +246,7 @@ class History:
 
     def get_contribution(self, contribution_id: str) -> ContributionRecord | None:
         table = self.get_table()
-        records = self._read_records(
-            table[table["id_key"] == np.uint64(compute_id_key(contribution_id))]
-        )
+        records = self._read_records(table[table["id_key"] == compute_id_key(contribution_id)])
         return next((r for r in records if r.receipt.contribution_id == contribution_id), None)
 
     def trace_vector(self, vector_id: int) -> ContributionRecord | None:
@@ -293,11 +291,13 @@ class History:
         ]
 
 
-def find_retracted_indices(id_keys: NDArray[np.uint64], chunk: LedgerChunk) -> list[int]:
-    """Return the index in `id_keys` of the contribution that each retraction of `chunk` names."""
+def find_retracted_indices(
+    id_keys: NDArray[np.bytes_], retractions: Sequence[Retraction]
+) -> list[int]:
+    """Return the index in `id_keys` of the contribution that each retraction names."""
     indices = []
-    for retraction in chunk.retractions:
-        matches = np.flatnonzero(id_keys == np.uint64(compute_id_key(retraction.contribution_id)))
+    for retraction in retractions:
+        matches = np.flatnonzero(id_keys == compute_id_key(retraction.contribution_id))
         if len(matches) != 1:
             raise ConflictError(
                 f"the retraction of contribution_id={retraction.contribution_id!r} matches "

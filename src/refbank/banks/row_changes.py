@@ -10,7 +10,7 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.banks.segments import Arrays, read_segment, write_segment
-from refbank.banks.store import read_manifest
+from refbank.banks.store import iterate_chain
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import Manifest
 from refbank.storage.blobs import BlobStore
@@ -54,14 +54,13 @@ def write_row_changes(
 
 def replay_row_changes(blobs: BlobStore, manifest: Manifest) -> VectorIds:
     """Return the ascending vector IDs of the rows of a version or a draft."""
-    parts, current = [], manifest
-    while "rows" not in (changes := read_row_changes(blobs, current.row_changes)):
-        parts += [changes["added"], changes["removed"]]
-        if current.previous_digest is None:
+    parts = []
+    for ancestor in iterate_chain(blobs, manifest):
+        changes = read_row_changes(blobs, ancestor.row_changes)
+        if "rows" in changes:
+            parts.append(changes["rows"])
             break
-        current = read_manifest(blobs, current.previous_digest)
-    else:
-        parts.append(changes["rows"])
+        parts += [changes["added"], changes["removed"]]
     # Additions and removals of one ID alternate, so a row is an ID with an odd count.
     ids, counts = np.unique(np.concatenate(parts), return_counts=True)
     row_ids: VectorIds = ids[counts % 2 == 1]

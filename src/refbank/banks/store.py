@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,13 @@ def open_blob_store(directory: Path) -> BlobStore:
 
 def read_manifest(blobs: BlobStore, digest: str) -> Manifest:
     return decode_manifest(bytes(blobs.read(digest)))
+
+
+def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:
+    """Yield `head` and then its ancestors, reading each only when it is requested."""
+    yield (manifest := head)
+    while manifest.previous_digest is not None:
+        yield (manifest := read_manifest(blobs, manifest.previous_digest))
 
 
 def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
@@ -59,8 +67,10 @@ class PartTypeStore:
 
     def extend_history(self, head: Manifest) -> None:
         """Add the committed manifest `head` to the history, with the ancestors that it lacks."""
-        missing, indexed_version = [head], (self.history.get_head() or (0, ""))[0]
-        while missing[-1].version > indexed_version and missing[-1].previous_digest is not None:
-            missing.append(self.read_manifest(missing[-1].previous_digest))
+        missing, indexed_version = [], (self.history.get_head() or (0, ""))[0]
+        for manifest in iterate_chain(self.blobs, head):
+            missing.append(manifest)
+            if manifest.version <= indexed_version:
+                break
         for manifest in reversed(missing):
             self.append_version(manifest)

@@ -7,11 +7,12 @@ from dataclasses import dataclass
 
 import msgspec
 
+from refbank.banks.contributions import compute_digest_key
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
 
-FAN_IN = 4
+FAN_IN = 4  # equals refbank.coreset.FAN_IN, whose import loads Numba
 # A subtree with at most this many input values is one task: 65,536 rows of 256 dimensions.
 MAX_TASK_VALUE_COUNT = 2**24
 
@@ -20,15 +21,17 @@ class Leaf(msgspec.Struct, frozen=True, array_like=True):
     blob: str
     first_vector_id: int
     row_count: int
+    digest_key: int
 
 
 class MergeTask(msgspec.Struct, frozen=True, kw_only=True):
-    """A subtree that merges either `leaves`, through all its levels, or its children's outputs."""
+    """The subtree over `leaves`. Without children, the task scores and merges all of them."""
 
     part_type: str
+    dimension: int
     capacity: int
     base_digest: str | None
-    leaves: tuple[Leaf, ...] = ()
+    leaves: tuple[Leaf, ...]
 
     def list_blobs(self) -> list[str]:
         """Return the contribution blobs that the task reads."""
@@ -47,18 +50,22 @@ def plan_merge_tasks(
     """Return the tasks that merge `contributions` against `base`; None without contributions."""
     leaves, first_vector_id = [], base.vector_count if base else 0
     for contribution in contributions:
-        leaves.append(Leaf(contribution.blob, first_vector_id, contribution.receipt.row_count))
-        first_vector_id += contribution.receipt.row_count
-    task = MergeTask(
-        part_type=part_type.name,
-        capacity=part_type.capacity,
-        base_digest=base.digest if base else None,
-    )
+        receipt = contribution.receipt
+        key = compute_digest_key(receipt.digest)
+        leaves.append(Leaf(contribution.blob, first_vector_id, receipt.row_count, key))
+        first_vector_id += receipt.row_count
 
     def plan_subtree(subset: Sequence[Leaf]) -> TaskTree:
+        task = MergeTask(
+            part_type=part_type.name,
+            dimension=part_type.dimension,
+            capacity=part_type.capacity,
+            base_digest=base.digest if base else None,
+            leaves=tuple(subset),
+        )
         value_count = part_type.dimension * sum(leaf.row_count for leaf in subset)
         if len(subset) == 1 or value_count <= MAX_TASK_VALUE_COUNT:
-            return TaskTree(msgspec.structs.replace(task, leaves=tuple(subset)))
+            return TaskTree(task)
         child_size = 1
         while child_size * FAN_IN < len(subset):
             child_size *= FAN_IN

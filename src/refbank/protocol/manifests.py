@@ -47,6 +47,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     filter_threshold: float  # stations withhold patches within it; 0 until the bank is full
     residual_radius: float  # bound on the distance from a withheld patch to acknowledged input
     raw_patch_factor: float | None  # certified factor over raw patches; None if unbounded
+    retraction_gap: float = 0.0  # the part of `residual_radius` that retractions added
 
     # Blobs that are kept permanently.
     ledger: str  # a LedgerChunk: what this version adds to the ledger
@@ -56,6 +57,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     router: str
     shards: tuple[ShardLayout, ...]
     checkpoint: tuple[str, ...]  # coverage state: a snapshot, then change sets
+    router_row_count: int = 0  # rows of the bank that the router was trained on
+    router_change_count: int = 0  # rows added or removed since then
 
     digest: str = ""  # of the encoded manifest, which omits this field
 

@@ -1,0 +1,65 @@
+"""A backup directory: an index file and the blobs of each part type. No network access."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
+from refbank.errors import InvalidInputError
+from refbank.files import read_checked_file, write_checked_file
+from refbank.protocol.limits import validate_name
+from refbank.protocol.manifests import check_format_version
+from refbank.protocol.messages import PartType
+from refbank.storage.blobs import BlobStore
+
+BACKUP_FORMAT_VERSION = 1
+INDEX_NAME = "backup-index"
+
+
+class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
+    part_type: PartType
+    version: int  # 0 before the first version
+    digest: str | None
+
+
+class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = BACKUP_FORMAT_VERSION
+    created_at: float
+    entries: tuple[BackupEntry, ...]
+
+
+def read_backup_index(directory: Path) -> BackupIndex:
+    content = read_checked_file(directory / INDEX_NAME)
+    if content is None:
+        raise InvalidInputError(
+            f"{directory / INDEX_NAME} is missing or corrupt; expected a complete backup"
+        )
+    format_version = msgspec.json.decode(content)["format_version"]
+    check_format_version(format_version, BACKUP_FORMAT_VERSION, "the backup")
+    return msgspec.json.decode(content, type=BackupIndex)
+
+
+def write_backup_index(directory: Path, index: BackupIndex) -> None:
+    write_checked_file(directory / INDEX_NAME, msgspec.json.encode(index))
+
+
+def open_backup_blobs(directory: Path, part_type: str) -> BlobStore:
+    return open_blob_store(directory / "part-types" / validate_name(part_type, "part_type"))
+
+
+def iterate_permanent_blobs(blobs: BlobStore, head_digest: str) -> Iterator[str]:
+    """Yield the permanent blobs of a version and its ancestors.
+
+    Each manifest and ledger chunk is yielded before it is read, so the caller can fetch it.
+    """
+    digest: str | None = head_digest
+    while digest is not None:
+        yield digest
+        manifest = read_manifest(blobs, digest)
+        yield from (manifest.ledger, manifest.row_changes)
+        entries = read_ledger_chunk(blobs, manifest.ledger).entries
+        yield from (entry.contribution.blob for entry in entries)
+        digest = manifest.previous_digest

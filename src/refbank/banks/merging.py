@@ -1,0 +1,262 @@
+"""What a merge worker process runs: the tasks of the merge tree, and the draft at its root.
+
+Both functions only add blobs, so they can be repeated after a crash or a MissingBlobError.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from itertools import zip_longest
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
+from refbank.banks.contributions import CONTRIBUTION_DTYPE, VectorReader
+from refbank.banks.coverage import recompute_state, score_vectors
+from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
+from refbank.banks.layout import LayoutWriter
+from refbank.banks.row_changes import compute_rows_digest, replay_row_changes, write_row_changes
+from refbank.banks.segments import read_segment, write_segment
+from refbank.banks.shards import LoadedShard, load_shard
+from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
+from refbank.banks.tasks import MergeTask
+from refbank.coreset import (
+    CoverageState,
+    RepairResult,
+    Summary,
+    create_leaf_summary,
+    merge_summaries,
+    reduce_subtree,
+    repair_bank,
+)
+from refbank.errors import InvalidInputError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.manifests import (
+    MANIFEST_FORMAT_VERSION,
+    Manifest,
+    ShardLayout,
+    decode_manifest,
+    encode_manifest,
+)
+from refbank.protocol.messages import PartType
+from refbank.search import ExactIndex
+from refbank.storage.blobs import BlobStore
+from refbank.vectors import Distances, VectorIds
+
+_OUTPUT_KIND = "merge-output"
+
+# The shards of the one bank that this process used last, by base digest.
+_cached_shards: dict[str, LoadedShard] = {}
+
+
+def _load_indexes(
+    blobs: BlobStore, layouts: Sequence[ShardLayout], thread_count: int
+) -> list[ExactIndex]:
+    for digest in _cached_shards.keys() - {layout.base for layout in layouts}:
+        del _cached_shards[digest]
+    indexes = []
+    for layout in layouts:
+        shard = load_shard(blobs, layout, _cached_shards.get(layout.base), thread_count)
+        _cached_shards[layout.base] = shard
+        indexes.append(shard.index)
+    return indexes
+
+
+def _encode_base_digest(digest: str | None) -> NDArray[np.uint8]:
+    return np.frombuffer(bytes.fromhex(digest or ""), np.uint8)
+
+
+def run_merge_task(
+    directory: Path, task: MergeTask, child_outputs: Sequence[str], thread_count: int
+) -> str:
+    """Return the digest of the task's output: its summary, and the scores of its own leaves."""
+    blobs = open_blob_store(directory)
+    base = read_manifest(blobs, task.base_digest) if task.base_digest else None
+    threshold = base.coverage_radius if base else 0.0
+    table = np.zeros(len(task.leaves), CONTRIBUTION_DTYPE)
+    table[["blob", "first_vector_id", "row_count", "digest_key"]] = [
+        (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
+        for leaf in task.leaves
+    ]
+    reader = VectorReader(blobs, table, task.dimension)
+    vector_ids = list_vector_ids(table[:0] if child_outputs else table)
+    indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
+    distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
+    if child_outputs:
+        children = [
+            Summary.from_arrays(read_segment(blobs, d, _OUTPUT_KIND)) for d in child_outputs
+        ]
+        summary = merge_summaries(children, reader, task.capacity, threshold, thread_count)
+    else:
+        parts = np.split(distances, np.cumsum(table["row_count"])[:-1])
+        leaves = [
+            create_leaf_summary(leaf.first_vector_id, part)
+            for leaf, part in zip(task.leaves, parts, strict=True)
+        ]
+        summary = reduce_subtree(leaves, reader, task.capacity, threshold, thread_count)
+    return write_segment(
+        blobs,
+        _OUTPUT_KIND,
+        base_digest=_encode_base_digest(task.base_digest),
+        scored_ids=vector_ids,
+        scored_distances=distances,
+        scored_nearest_ids=nearest_ids,
+        **summary.get_arrays(),
+    )
+
+
+def _read_task_outputs(
+    blobs: BlobStore, digests: Sequence[str], base: Manifest | None, new_ids: VectorIds
+) -> tuple[Distances, VectorIds, Summary]:
+    """Return the distances and nearest rows of `new_ids` in `base`, and the root's summary."""
+    base_digest = base.digest if base else None
+    parts = []
+    for digest in digests:
+        output = read_segment(blobs, digest, _OUTPUT_KIND)
+        if not np.array_equal(output["base_digest"], _encode_base_digest(base_digest)):
+            raise InvalidInputError(f"task output {digest} is not for base_digest={base_digest}")
+        parts.append([output[f"scored_{n}"].copy() for n in ("ids", "distances", "nearest_ids")])
+    ids, distances, nearest_ids = map(np.concatenate, zip(*parts, strict=True))
+    if not np.array_equal(ids, new_ids):
+        raise InvalidInputError(
+            f"task_outputs score {len(ids)} vectors; expected the {len(new_ids)} new ones in order"
+        )
+    return distances, nearest_ids, Summary.from_arrays(output)
+
+
+def _compute_raw_patch_factor(
+    result: RepairResult, residual_radius: float, capacity: int, row_count: int
+) -> float | None:
+    """Return the certified factor over all approved patches; None if nothing bounds it."""
+    if residual_radius == 0:
+        return result.certified_factor
+    if row_count < capacity or result.separation == 0:
+        return None
+    return 2 * max(1.0, (result.coverage_radius + residual_radius) / (result.separation or np.inf))
+
+
+def build_draft(
+    directory: Path,
+    part_type: PartType,
+    base: Manifest | None,
+    version: int,
+    contributions: Sequence[Contribution],
+    retractions: Sequence[Retraction],
+    task_outputs: Sequence[str],
+    created_at: float,
+    thread_count: int,
+    *,
+    recompute: bool = False,
+) -> Manifest:
+    """Write a certified draft of `version` and return its manifest.
+
+    `base` is the committed head, or an earlier draft of `version`. `task_outputs` are those of
+    the planned tree in post-order; without them, the new vectors are scored here. With
+    `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
+    """
+    store = PartTypeStore(directory)
+    blobs = store.blobs
+    ledger = DraftLedger(store, base, version, contributions, retractions)
+    reader = VectorReader(blobs, ledger.table, part_type.dimension)
+    if base is None:
+        indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
+    elif recompute:
+        _cached_shards.clear()
+        ids = replay_row_changes(blobs, base)
+        index = ExactIndex.build(reader.read_vectors(ids), row_ids=ids, thread_count=thread_count)
+        retracted_ids = list_vector_ids(ledger.earlier_retracted)
+        state = recompute_state(index, reader, base.vector_count, retracted_ids, thread_count)
+        indexes, checkpoint = [index], Checkpoint(state)
+    else:
+        indexes = _load_indexes(blobs, base.shards, thread_count)
+        checkpoint = read_checkpoint(blobs, base)
+
+    new_ids, proposal = np.arange(ledger.first_new_id, ledger.vector_count), None
+    if task_outputs:
+        distances, nearest_ids, proposal = _read_task_outputs(blobs, task_outputs, base, new_ids)
+    else:
+        distances, nearest_ids = score_vectors(indexes, reader, new_ids, thread_count)
+    result = repair_bank(
+        checkpoint.state,
+        indexes,
+        reader,
+        distances,
+        nearest_ids,
+        proposal,
+        capacity=part_type.capacity,
+        epsilon=part_type.epsilon,
+        retracted_vector_ids=ledger.new_retracted_ids,
+        thread_count=thread_count,
+    )
+    trigger_failpoint("draft-after-repair")
+
+    row_ids = result.state.get_member_ids()
+    writer = LayoutWriter(blobs, part_type, reader.read_vectors, thread_count)
+    if base is None or recompute:
+        layout = writer.create_layout(row_ids)
+    else:
+        layout = writer.update_layout(base, [np.sort(i.get_row_ids()) for i in indexes], row_ids)
+    for digest in _cached_shards.keys() - {shard.base for shard in layout.shards}:
+        del _cached_shards[digest]
+    _cached_shards.update({shard.layout.base: shard for shard in writer.indexed_shards})
+    trigger_failpoint("draft-after-shards")
+
+    # A withheld patch whose cover was retracted is at most this much farther from the bank.
+    retraction_gap = base.retraction_gap if base else 0.0
+    if len(ledger.new_retracted_ids) and len(row_ids):
+        new_indexes = _load_indexes(blobs, layout.shards, thread_count)
+        gaps, _ = score_vectors(new_indexes, reader, ledger.new_retracted_ids, thread_count)
+        retraction_gap += float(gaps.max())
+    max_residual = ledger.compute_max_residual()
+    residual_radius = max_residual + retraction_gap if max_residual else 0.0
+
+    parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
+    previous_digest = parent.digest if parent else None
+    parent_ids = replay_row_changes(blobs, parent) if parent else row_ids[:0]
+    chunk_digest = blobs.write([ledger.encode_chunk(distances)])
+    binding = compute_binding(rows_digest, previous_digest, chunk_digest)
+    level_radii = zip_longest(
+        base.level_radii if base and base.version == version else (),
+        proposal.level_radii.tolist() if proposal else (),
+        fillvalue=0.0,
+    )
+    manifest = Manifest(
+        format_version=MANIFEST_FORMAT_VERSION,
+        part_type=part_type.name,
+        version=version,
+        previous_digest=previous_digest,
+        created_at=created_at,
+        dimension=part_type.dimension,
+        capacity=part_type.capacity,
+        row_count=len(row_ids),
+        rows_digest=rows_digest,
+        contribution_count=len(ledger.table),
+        vector_count=ledger.vector_count,
+        coverage_radius=result.coverage_radius,
+        separation=result.separation,
+        epsilon=part_type.epsilon,
+        certified_factor=result.certified_factor,
+        level_radii=tuple(map(max, level_radii)),
+        filter_threshold=(result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0,
+        residual_radius=residual_radius,
+        raw_patch_factor=_compute_raw_patch_factor(
+            result, residual_radius, part_type.capacity, len(row_ids)
+        ),
+        retraction_gap=retraction_gap,
+        ledger=chunk_digest,
+        row_changes=write_row_changes(blobs, parent, parent_ids, row_ids),
+        router=layout.router,
+        shards=layout.shards,
+        checkpoint=write_checkpoint(
+            blobs, checkpoint, result.state, result.changes.vector_ids, binding
+        ),
+        router_row_count=layout.router_row_count,
+        router_change_count=layout.router_change_count,
+    )
+    trigger_failpoint("draft-before-manifest")
+    encoded = encode_manifest(manifest)
+    blobs.write([encoded])
+    return decode_manifest(encoded)

@@ -7,16 +7,19 @@ from refbank import errors
 
 if TYPE_CHECKING:
     from refbank.client.async_client import AsyncClient
+    from refbank.client.station import Station, Verdict
     from refbank.client.sync_client import Client
     from refbank.protocol.scores import ScoreResult
 
-__all__ = ["AsyncClient", "Client", "ScoreResult", "errors"]
+__all__ = ["AsyncClient", "Client", "ScoreResult", "Station", "Verdict", "errors"]
 
 # Imported on first use, so that the client does not load Numba, nor the search aiohttp.
 _MODULES = {
     "AsyncClient": "refbank.client.async_client",
     "Client": "refbank.client.sync_client",
     "ScoreResult": "refbank.protocol.scores",
+    "Station": "refbank.client.station",
+    "Verdict": "refbank.client.station",
 }
 
 

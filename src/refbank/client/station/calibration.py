@@ -1,0 +1,218 @@
+"""The pass threshold: a conformal quantile of held-out normal parts, kept up with the bank."""
+
+from __future__ import annotations
+
+import dataclasses
+import logging
+import math
+import secrets
+import threading
+from collections.abc import Iterable
+from fractions import Fraction
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from numpy.typing import ArrayLike
+
+from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.client.station.state_files import read_state_file, write_state_file
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.files import AtomicFile
+from refbank.vectors import convert_to_rows
+
+_FIRST_ROUND_PATCH_COUNT = 200
+_RETRY_DELAY_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+class Calibration(msgspec.Struct, frozen=True, kw_only=True):
+    """On `version`, a normal part scores above `threshold` at most at `false_reject_rate`."""
+
+    threshold: float
+    version: int
+    false_reject_rate: float
+    part_count: int
+
+
+class _PartsFile(msgspec.Struct, frozen=True, kw_only=True):
+    """Describes a file of raw float32 rows: the patches of all held-out parts."""
+
+    name: str
+    digest: str
+    dimension: int
+    patch_counts: list[int]
+
+
+def compute_threshold_rank(part_count: int, false_reject_rate: float) -> int:
+    """Return k such that the threshold is the k-th largest of `part_count` scores.
+
+    A new normal part is exchangeable with the n held-out ones, so its score exceeds the k-th
+    largest of theirs with a probability of at most k / (n + 1), for any distribution.
+    """
+    if not 0 < false_reject_rate < 1:
+        raise InvalidInputError(f"false_reject_rate={false_reject_rate}; expected 0 < rate < 1")
+    rate = Fraction(str(false_reject_rate))
+    rank = math.floor(rate * (part_count + 1))
+    if rank < 1:
+        raise InvalidInputError(
+            f"normal_parts has too few parts: {part_count}; false_reject_rate={false_reject_rate} "
+            f"needs at least {math.ceil(1 / rate) - 1}"
+        )
+    return rank
+
+
+def _write_parts(directory: Path, parts: Iterable[ArrayLike], dimension: int) -> _PartsFile:
+    file, hasher, patch_counts = AtomicFile(directory), blake3(), []
+    try:
+        for index, part in enumerate(parts):
+            rows = convert_to_rows(part, dimension, name=f"normal_parts[{index}]")
+            file.write(rows.data.cast("B"))
+            hasher.update(rows.data.cast("B"))
+            patch_counts.append(len(rows))
+        name = f"{secrets.token_hex(8)}.parts"
+        file.commit(directory / name)
+    finally:
+        file.discard()
+    return _PartsFile(
+        name=name, digest=hasher.hexdigest(), dimension=dimension, patch_counts=patch_counts
+    )
+
+
+class _HeldOutParts:
+    """Computes the exact threshold on each version while rescoring few patches.
+
+    A patch's last distance is an upper bound for as long as its nearest row stays in the bank.
+    Only the patches whose bound exceeds the threshold can change it.
+    """
+
+    def __init__(self, directory: Path, file: _PartsFile, false_reject_rate: float) -> None:
+        self.file, self._false_reject_rate = file, false_reject_rate
+        self._rank = compute_threshold_rank(len(file.patch_counts), false_reject_rate)
+        shape = (sum(file.patch_counts), file.dimension)
+        self._patches = np.memmap(directory / file.name, np.float32, "r", shape=shape)
+        self._starts = np.cumsum([0, *file.patch_counts[:-1]])
+        self._bounds = np.full(shape[0], np.inf, np.float32)
+        self._vector_ids = np.full(shape[0], -1, np.int64)
+        self._bounds_version: tuple[int, str] | None = None
+
+    def _invalidate_bounds(self, bank: RemoteBank, version: int) -> None:
+        previous = self._bounds_version
+        if previous is None or previous[0] == version:
+            return
+        is_stale = np.ones(len(self._bounds), np.bool_)
+        try:
+            if bank.has_version(*previous):
+                is_stale = np.isin(self._vector_ids, bank.list_removed_ids(previous[0], version))
+        except UnavailableError as error:  # A plant that is cut off can still score.
+            logger.info("rescoring all held-out parts: %s", error)
+        self._bounds[is_stale] = np.inf
+
+    def compute_calibration(self, bank: RemoteBank, stopping: threading.Event) -> Calibration:
+        """Calibrate on the version that a live part would be scored on now."""
+        probe = bank.score_patches(self._patches[:1])
+        self._invalidate_bounds(bank, probe.version)
+        self._bounds_version = (probe.version, probe.digest)
+        is_exact = np.zeros(len(self._bounds), np.bool_)
+        round_size = _FIRST_ROUND_PATCH_COUNT
+        while True:
+            # A lower bound on the threshold, which is exact once no other bound exceeds it.
+            scores = np.maximum.reduceat(np.where(is_exact, self._bounds, 0), self._starts)
+            threshold = float(np.sort(scores)[-self._rank])
+            indices = np.flatnonzero(~is_exact & (self._bounds > threshold))
+            if len(indices) == 0:
+                return Calibration(
+                    threshold=threshold,
+                    version=probe.version,
+                    false_reject_rate=self._false_reject_rate,
+                    part_count=len(scores),
+                )
+            count = round_size + int(np.isinf(self._bounds).sum())
+            indices = np.sort(indices[np.argsort(self._bounds[indices])[-count:]])
+            for start in range(0, len(indices), REQUEST_PATCH_COUNT):
+                if stopping.is_set():
+                    raise UnavailableError("the Station was closed during the calibration")
+                batch = indices[start : start + REQUEST_PATCH_COUNT]
+                result = bank.score_patches(self._patches[batch], probe.version)
+                self._bounds[batch], self._vector_ids[batch] = result.distances, result.vector_ids
+            is_exact[indices] = True
+            round_size *= 2
+
+
+class Calibrator:
+    """Holds the durable calibration, and recalibrates on a thread of its own. Thread-safe."""
+
+    def __init__(self, directory: Path, bank: RemoteBank) -> None:
+        self._directory, self._bank, self._path = directory, bank, directory / "calibration"
+        self._lock = threading.Lock()  # held while calibrating; never needed to read the result
+        self._requested, self._stopping = threading.Event(), threading.Event()
+        self._parts: _HeldOutParts | None = None
+        self.calibration: Calibration | None = None
+        if stored := read_state_file(self._path, tuple[Calibration, _PartsFile]):
+            calibration, file = stored
+            path = directory / file.name
+            if path.exists() and blake3().update_mmap(path).hexdigest() == file.digest:
+                self._parts = _HeldOutParts(directory, file, calibration.false_reject_rate)
+                self.calibration = calibration
+            else:
+                logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
+        self._delete_unused_files()
+        self._thread = threading.Thread(
+            target=self._run_recalibrations, name="refbank-calibration", daemon=True
+        )
+        self._thread.start()
+
+    def close(self) -> None:
+        self._stopping.set()
+        self._requested.set()
+        self._thread.join()
+        with self._lock:  # Waits for a calibration on a caller's thread.
+            self._parts = None
+
+    def _delete_unused_files(self) -> None:
+        for path in self._directory.glob("*.parts"):
+            if self._parts is None or path.name != self._parts.file.name:
+                path.unlink()
+
+    def _calibrate_on(self, parts: _HeldOutParts, bank: RemoteBank) -> Calibration:
+        calibration = parts.compute_calibration(bank, self._stopping)
+        write_state_file(self._path, (calibration, parts.file))
+        self._parts, self.calibration = parts, calibration
+        return calibration
+
+    def calibrate_threshold(
+        self,
+        normal_parts: Iterable[ArrayLike],
+        dimension: int,
+        false_reject_rate: float,
+        timeout_seconds: float,
+    ) -> Calibration:
+        """Replace the held-out parts. After an error, the previous calibration stands."""
+        bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
+        with self._lock:
+            try:
+                file = _write_parts(self._directory, normal_parts, dimension)
+                parts = _HeldOutParts(self._directory, file, false_reject_rate)
+                return self._calibrate_on(parts, bank)
+            finally:
+                self._delete_unused_files()
+
+    def request_version(self, version: int) -> None:
+        """Start a recalibration if the calibration is older than `version`. Never blocks."""
+        if self.calibration is not None and self.calibration.version < version:
+            self._requested.set()
+
+    def _run_recalibrations(self) -> None:
+        while self._requested.wait() and not self._stopping.is_set():
+            self._requested.clear()
+            try:
+                with self._lock:
+                    assert self._parts is not None
+                    self._calibrate_on(self._parts, self._bank)
+            except Exception as error:  # The thread must outlive any failure of one attempt.
+                logger.warning("the recalibration failed, and the next part retries it: %r", error)
+                self._stopping.wait(_RETRY_DELAY_SECONDS)
+            if self._stopping.is_set():
+                return

@@ -1,0 +1,169 @@
+"""The station's SQLite database. Each change of the reference set or outbox is one transaction."""
+
+from __future__ import annotations
+
+import logging
+import sqlite3
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.manifests import check_format_version
+from refbank.vectors import Vectors
+
+STATION_FORMAT_VERSION = 1
+
+# The vectors are in a table of their own, so that an update never rewrites them.
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE properties (encoded BLOB NOT NULL);
+CREATE TABLE arrays (
+    array_id INTEGER PRIMARY KEY AUTOINCREMENT, digest TEXT NOT NULL, data BLOB NOT NULL);
+CREATE TABLE batches (
+    batch_id INTEGER PRIMARY KEY AUTOINCREMENT, approved_at REAL NOT NULL,
+    is_quarantined INTEGER NOT NULL DEFAULT 0);
+CREATE TABLE segments (
+    array_id INTEGER PRIMARY KEY, batch_id INTEGER NOT NULL, row_count INTEGER NOT NULL,
+    waiting_count INTEGER NOT NULL, residual_radius REAL, scored_version INTEGER NOT NULL);
+CREATE TABLE coverages (array_id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE outbox (entry_id INTEGER PRIMARY KEY, encoded BLOB NOT NULL);
+CREATE TABLE origins (entry_id INTEGER PRIMARY KEY, data BLOB NOT NULL);
+PRAGMA user_version = {STATION_FORMAT_VERSION};
+COMMIT;
+"""
+
+logger = logging.getLogger(__name__)
+
+
+class Properties(msgspec.Struct, kw_only=True):
+    """The scalar state of a station."""
+
+    part_type: str
+    station_id: str
+    dimension: int | None = None  # None until the cluster or the first batch tells it
+    next_sequence: int = 1
+    # The upload budget is a token bucket: this many vectors were spent as of `spent_at`.
+    spent_vector_count: float = 0.0
+    spent_at: float = 0.0
+    filter_threshold: float = 0.0
+    checked_version: int = 0  # no covering row was removed by a version up to this one
+    newest_version: tuple[int, str] | None = None  # that a covering row may come from
+    discarded_patch_count: int = 0  # were still waiting when the disk budget evicted them
+    discarded_radius: float = 0.0  # residual radius of all evicted segments
+
+
+def compute_digest(vectors: Vectors) -> str:
+    """Return the digest that a receipt for `vectors` has."""
+    return blake3(vectors.data.cast("B")).hexdigest()
+
+
+class Database:
+    """Thread-safe. Transactions nest, and only the outermost one commits."""
+
+    def __init__(self, path: Path, part_type: str, station_id: str) -> None:
+        self._path, self._lock = path, threading.RLock()
+        path.touch(mode=0o600)
+        self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        try:
+            self._initialize_schema(part_type, station_id)
+        except BaseException:
+            self.close()
+            raise
+
+    def _initialize_schema(self, part_type: str, station_id: str) -> None:
+        with self._translate_errors():
+            # Unlike a write-ahead log, a rollback journal writes new pages only once.
+            self._connection.executescript(
+                "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; "
+                "PRAGMA secure_delete = OFF"
+            )
+            if self.run_query("PRAGMA user_version") == [(0,)]:
+                self._connection.executescript(_SCHEMA)
+        found_version = self.run_query("PRAGMA user_version")[0][0]
+        check_format_version(found_version, STATION_FORMAT_VERSION, str(self._path))
+        if not self.run_query("SELECT 1 FROM properties"):
+            properties = Properties(part_type=part_type, station_id=station_id)
+            self.insert_row("properties", msgspec.json.encode(properties))
+
+    def close(self) -> None:
+        with self._lock:
+            self._connection.close()
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError as error:
+            raise InvalidInputError(f"the Station is closed: {error}") from error
+        except sqlite3.OperationalError as error:  # a full disk or an I/O error
+            raise UnavailableError(f"cannot access {self._path}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise InvalidInputError(
+                f"{self._path} is corrupt ({error}); restore the state directory from a backup, "
+                "or start with an empty one"
+            ) from error
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        with self._lock, self._translate_errors():
+            if self._connection.in_transaction:
+                yield
+            else:
+                self._connection.execute("BEGIN")
+                with self._connection:
+                    yield
+
+    def run_query(self, statement: str, *parameters: object) -> list[Any]:
+        with self._lock, self._translate_errors():
+            return self._connection.execute(statement, parameters).fetchall()
+
+    def insert_row(self, table: str, *values: object) -> int:
+        """Insert one value for each column of `table`, and return the row ID."""
+        placeholders = ", ".join("?" * len(values))
+        with self._lock:
+            self.run_query(f"INSERT INTO {table} VALUES ({placeholders})", *values)
+            return int(self.run_query("SELECT last_insert_rowid()")[0][0])
+
+    def read_properties(self) -> Properties:
+        encoded = self.run_query("SELECT encoded FROM properties")[0][0]
+        return msgspec.json.decode(encoded, type=Properties)
+
+    @contextmanager
+    def update_properties(self) -> Iterator[Properties]:
+        """Open a transaction that ends by storing the yielded properties. Do not nest two."""
+        with self.open_transaction():
+            properties = self.read_properties()
+            yield properties
+            self.run_query("UPDATE properties SET encoded = ?", msgspec.json.encode(properties))
+
+    def count_used_bytes(self) -> int:
+        """Return the size of the file, less the free pages that later writes reuse."""
+        statement = (
+            "SELECT (page_count - freelist_count) * page_size "
+            "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+        )
+        return int(self.run_query(statement)[0][0])
+
+    def write_vectors(self, vectors: Vectors) -> int:
+        return self.insert_row("arrays", None, compute_digest(vectors), vectors.data.cast("B"))
+
+    def read_vectors(self, array_id: int | None) -> Vectors | None:
+        """Return None if the array is deleted or corrupt: a flipped bit would be an outlier."""
+        rows = self.run_query("SELECT digest, data FROM arrays WHERE array_id = ?", array_id)
+        if not rows:
+            return None
+        digest, data = rows[0]
+        if blake3(data).hexdigest() != digest:
+            logger.error("array_id=%d in %s is corrupt and is ignored", array_id, self._path)
+            return None
+        return np.frombuffer(data, np.float32).reshape(-1, self.read_properties().dimension or 1)
+
+    def delete_vectors(self, array_id: int | None) -> None:
+        self.run_query("DELETE FROM arrays WHERE array_id = ?", array_id)

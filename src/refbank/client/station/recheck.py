@@ -1,0 +1,104 @@
+"""Brings each withheld patch's covering row up to date with the head of the bank."""
+
+from __future__ import annotations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.client.station.database import Database
+from refbank.client.station.reference_set import ReferenceSet, Segment
+from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.protocol.manifests import Manifest
+from refbank.vectors import VectorIds, Vectors
+
+_COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
+
+
+def _find_members(values: VectorIds, sorted_ids: VectorIds) -> NDArray[np.bool_]:
+    """`np.isin`, without sorting the second array again for each segment."""
+    is_member: NDArray[np.bool_] = np.searchsorted(sorted_ids, values, "right") > np.searchsorted(
+        sorted_ids, values
+    )
+    return is_member
+
+
+def invalidate_covers(
+    database: Database, reference_set: ReferenceSet, bank: RemoteBank, head: Manifest | None
+) -> None:
+    """Forget the covering rows that `head` lacks, and adopt its filter threshold."""
+    properties = database.read_properties()
+    checked_version, newest_version = properties.checked_version, properties.newest_version
+    # After a restore, a vector ID of the lost versions may name another vector.
+    is_lost = newest_version is not None and (head is None or not bank.has_version(*newest_version))
+    removed_ids = np.empty(0, np.int64)
+    if head and newest_version and not is_lost and head.version > checked_version:
+        removed_ids = np.sort(bank.list_removed_ids(checked_version, head.version))
+    with database.update_properties() as properties:
+        array_ids = reference_set.list_array_ids() if is_lost or len(removed_ids) else []
+        for segment in reference_set.read_segments(array_ids):
+            is_stale = _find_members(segment.coverage["vector_id"], removed_ids) | is_lost
+            if is_stale.any():
+                segment.coverage["distance"][is_stale] = np.inf
+                segment.coverage["vector_id"][is_stale] = -1
+                reference_set.write_coverage(segment)
+        properties.checked_version = head.version if head else 0
+        # Rounded like the stored distances, so that comparisons agree in either precision.
+        properties.filter_threshold = float(np.float32(head.filter_threshold if head else 0.0))
+        if is_lost:
+            properties.newest_version = None
+
+
+def _score_group(
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: RemoteBank,
+    head: Manifest,
+    group: list[tuple[Segment, NDArray[np.intp], Vectors]],
+) -> None:
+    patches = np.concatenate([vectors for _, _, vectors in group])
+    starts = range(0, len(patches), REQUEST_PATCH_COUNT)
+    results = [bank.score_patches(patches[i : i + REQUEST_PATCH_COUNT]) for i in starts]
+    distances = np.concatenate([result.distances for result in results])
+    vector_ids = np.concatenate([result.vector_ids for result in results])
+    with database.update_properties() as properties:
+        properties.newest_version = (results[-1].version, results[-1].digest)
+        for segment, row_indices, _ in group:
+            count = len(row_indices)
+            segment.coverage["distance"][row_indices] = distances[:count]
+            segment.coverage["vector_id"][row_indices] = vector_ids[:count]
+            segment.scored_version = head.version
+            reference_set.write_coverage(segment)
+            distances, vector_ids = distances[count:], vector_ids[count:]
+
+
+def score_uncovered(
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: RemoteBank,
+    head: Manifest,
+    array_ids: list[int],
+) -> None:
+    """Score the patches with no known row within the threshold, on `head` or a later version.
+
+    A later version is as good, because the next `invalidate_covers` sees every removal after
+    `head`. Progress is durable, so an interrupted call is not repeated from the start.
+    """
+    bank.client.raise_floor(bank.part_type, head.version, head.digest)
+    threshold = database.read_properties().filter_threshold
+    group: list[tuple[Segment, NDArray[np.intp], Vectors]] = []
+    patch_count = 0
+    for segment in reference_set.read_segments(array_ids):
+        is_current = segment.scored_version == head.version
+        row_indices = segment.find_withheld(
+            float(np.finfo(np.float32).max) if is_current else threshold
+        )
+        if len(row_indices) == 0:
+            continue
+        if (vectors := reference_set.read_patches(segment.array_id, row_indices)) is not None:
+            group.append((segment, row_indices, vectors))
+            patch_count += len(vectors)
+        if patch_count >= _COMMIT_PATCH_COUNT:
+            _score_group(database, reference_set, bank, head, group)
+            group, patch_count = [], 0
+    if group:
+        _score_group(database, reference_set, bank, head, group)

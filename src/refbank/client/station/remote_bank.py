@@ -1,0 +1,67 @@
+"""The calls to the shared bank that the sync and the calibration have in common."""
+
+from __future__ import annotations
+
+import time
+from dataclasses import dataclass
+
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError, OverloadedError
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreResult
+from refbank.vectors import VectorIds, Vectors
+
+# Background requests are as small as two parts, so that a live part never queues for long.
+REQUEST_PATCH_COUNT = 1600
+_OVERLOAD_DELAY_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class RemoteBank:
+    client: Client
+    part_type: str
+    extractor_id: str | None
+    timeout_seconds: float  # of each call
+
+    def read_head(self) -> Manifest | None:
+        """Return the head from a quorum, or None before the first version."""
+        try:
+            return self.client.get_manifest(self.part_type, timeout_seconds=self.timeout_seconds)
+        except NotFoundError:
+            self.client.get_part_type(self.part_type, timeout_seconds=self.timeout_seconds)
+            return None
+
+    def has_version(self, version: int, digest: str) -> bool:
+        """Return False if a restore from a backup has dropped the version from the history."""
+        try:
+            manifest = self.client.get_manifest(
+                self.part_type, version, timeout_seconds=self.timeout_seconds
+            )
+        except NotFoundError:
+            return False
+        return manifest.digest == digest
+
+    def list_removed_ids(self, after_version: int, version: int) -> VectorIds:
+        return self.client.list_removed_vector_ids(
+            self.part_type,
+            after_version=after_version,
+            version=version,
+            timeout_seconds=self.timeout_seconds,
+        )
+
+    def score_patches(self, patches: Vectors, version: int | None = None) -> ScoreResult:
+        """Score in the background: under overload, yield to live parts until the timeout."""
+        deadline = time.monotonic() + self.timeout_seconds
+        while True:
+            try:
+                return self.client.score_patches(
+                    self.part_type,
+                    patches,
+                    version=version,
+                    extractor_id=self.extractor_id,
+                    timeout_seconds=self.timeout_seconds,
+                )
+            except OverloadedError:
+                if time.monotonic() + _OVERLOAD_DELAY_SECONDS > deadline:
+                    raise
+                time.sleep(_OVERLOAD_DELAY_SECONDS)

@@ -1,0 +1,303 @@
+"""The Station: contributes approved patches to a shared bank, and judges live parts on it."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import fcntl
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.client.station.calibration import Calibration, Calibrator
+from refbank.client.station.database import Database
+from refbank.client.station.floor import VersionFloor
+from refbank.client.station.outbox import Outbox
+from refbank.client.station.reference_set import ReferenceSet
+from refbank.client.station.remote_bank import RemoteBank
+from refbank.client.station.synchronizer import Synchronizer, SyncLimits
+from refbank.client.sync_client import Client
+from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
+from refbank.files import AtomicFile, create_directory
+from refbank.protocol.ledger import Receipt
+from refbank.protocol.limits import validate_name
+from refbank.protocol.scores import ScoreResult
+from refbank.vectors import VectorIds, reshape_to_rows
+
+DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
+DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
+DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
+INSPECTION_TIMEOUT_SECONDS = 10.0
+_OPEN_TIMEOUT_SECONDS = 2.0
+_RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Verdict:
+    """The judgment of one part. Fields that are unknown for "not_inspected" are None."""
+
+    outcome: Literal["pass", "fail", "not_inspected"]
+    reason: str | None = None  # why the part was not inspected
+    score: float | None = None  # the largest of `distances`
+    threshold: float | None = None
+    version: int | None = None  # that all of `distances` come from
+    calibration_version: int | None = None  # below `version` while a recalibration runs
+    distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
+    vector_ids: VectorIds | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class StationState:
+    """What a station holds locally."""
+
+    patch_count: int
+    waiting_patch_count: int  # not yet summarized, or held back by the upload budget
+    discarded_patch_count: int  # evicted by the disk budget while they were waiting
+    unsent_contribution_count: int
+    used_disk_bytes: int
+    quarantined_batch_ids: list[int]
+    # Acknowledged and not retracted, although they hold patches of a quarantined batch.
+    suspect_contribution_ids: list[str]
+    floor_version: int | None
+    calibration: Calibration | None
+    last_sync_error: str | None
+
+
+class Station:
+    """Thread-safe. `inspect_part` shares no lock with a sync or a calibration."""
+
+    def __init__(
+        self,
+        client: Client,
+        part_type: str,
+        *,
+        station_id: str,
+        state_directory: Path | str,
+        extractor_id: str | None = None,
+        disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
+        upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
+        retention_seconds: float = DEFAULT_RETENTION_SECONDS,
+        clock: Callable[[], float] = time.time,
+    ) -> None:
+        """Open or create the state, also while the cluster is unreachable.
+
+        `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
+        `clock` returns Unix seconds; a simulation passes its own.
+        """
+        self.part_type = validate_name(part_type, "part_type")
+        self.station_id = validate_name(station_id, "station_id")
+        for name, value in {
+            "disk_budget_bytes": disk_budget_bytes,
+            "upload_vectors_per_hour": upload_vectors_per_hour,
+            "retention_seconds": retention_seconds,
+        }.items():
+            if not 1 <= value < float("inf"):
+                raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
+        limits = SyncLimits(
+            upload_vectors_per_hour=upload_vectors_per_hour,
+            retention_seconds=retention_seconds,
+            max_retained_bytes=int(_RETAINED_DISK_SHARE * disk_budget_bytes),
+        )
+        self._bank = RemoteBank(client, part_type, extractor_id, DEFAULT_TIMEOUT_SECONDS)
+        self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
+        directory = Path(state_directory).absolute()
+        with contextlib.ExitStack() as stack:
+            self._open_database(stack, directory)
+            self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
+            self._synchronizer = Synchronizer(self._database, self._reference_set, limits, clock)
+            self._floor = VersionFloor(directory / "floor")
+            if self._floor.value is not None and self._floor.value[0] > 0:
+                client.raise_floor(part_type, *self._floor.value)
+            # The disk may be an old one, whose floor is below versions that the station has seen.
+            with contextlib.suppress(UnavailableError):
+                self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
+                self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
+            self._calibrator = Calibrator(directory, self._bank)
+            stack.callback(self._calibrator.close)
+            self._resources = stack.pop_all()
+
+    def _open_database(self, stack: contextlib.ExitStack, directory: Path) -> None:
+        create_directory(directory)
+        try:
+            lock_file = stack.enter_context((directory / "lock").open("ab"))
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"another Station has state_directory={directory} open") from None
+        # A forked child shares the lock, and closing the file alone would not release it.
+        stack.callback(fcntl.flock, lock_file, fcntl.LOCK_UN)
+        self._database = Database(directory / "station.sqlite", self.part_type, self.station_id)
+        stack.callback(self._database.close)
+        properties = self._database.read_properties()
+        if (properties.part_type, properties.station_id) != (self.part_type, self.station_id):
+            raise ConflictError(
+                f"state_directory={directory} belongs to part_type={properties.part_type!r} and "
+                f"station_id={properties.station_id!r}"
+            )
+        for path in directory.glob(f"*{AtomicFile.SUFFIX}"):
+            path.unlink()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Wait for a running sync, then release the state directory. The client stays open."""
+        self._is_closed = True
+        with self._sync_lock:
+            self._resources.close()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise InvalidInputError("this Station is closed")
+
+    def _get_bank(self, timeout_seconds: float) -> RemoteBank:
+        return dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
+
+    def _fetch_dimension(self, timeout_seconds: float) -> int:
+        part_type = self._bank.client.get_part_type(self.part_type, timeout_seconds=timeout_seconds)
+        with self._database.update_properties() as properties:
+            if properties.dimension not in (None, part_type.dimension):
+                raise ConflictError(
+                    f"state_directory holds patches of dimension {properties.dimension}, but "
+                    f"part_type={self.part_type!r} has dimension {part_type.dimension}"
+                )
+            properties.dimension = part_type.dimension
+        return part_type.dimension
+
+    def add_approved_patches(self, patches: ArrayLike) -> int:
+        """Store one approval batch durably, and return its batch ID. Needs no cluster."""
+        self._check_open()
+        with self._database.open_transaction():
+            with self._database.update_properties() as properties:
+                rows = reshape_to_rows(patches, properties.dimension, name="patches")
+                properties.dimension = rows.shape[1]
+            if len(rows) == 0:
+                raise InvalidInputError("patches is empty; expected at least one row")
+            return self._reference_set.add_batch(rows, self._clock())
+
+    def sync_contributions(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> list[Receipt]:
+        """Recheck, summarize and send. Return the receipts that are new to this station.
+
+        If the cluster is unavailable for `timeout_seconds`, the summary stays in the outbox for
+        the next sync, and `get_state().last_sync_error` gives the cause. Other errors are raised.
+        """
+        with self._sync_lock:
+            self._check_open()
+            return self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
+
+    def calibrate_threshold(
+        self,
+        normal_parts: Iterable[ArrayLike],
+        false_reject_rate: float = 0.01,
+        *,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Calibration:
+        """Set the threshold from normal parts that were never approved into the bank.
+
+        Each item of `normal_parts` holds the patches of one part. At least
+        1 / `false_reject_rate` - 1 parts are needed. The station keeps them, and recalibrates in
+        the background on each new version. `timeout_seconds` applies to each request.
+        """
+        self._check_open()
+        dimension = self._fetch_dimension(timeout_seconds)
+        return self._calibrator.calibrate_threshold(
+            normal_parts, dimension, false_reject_rate, timeout_seconds
+        )
+
+    def _score_part(
+        self, patches: ArrayLike, top_count: int | None, timeout_seconds: float
+    ) -> ScoreResult:
+        """Score on a version at or above the floor, and persist that version as the floor."""
+        self._check_open()
+        deadline = time.monotonic() + timeout_seconds
+        if self._floor.value is None:
+            self._floor.advance_to_head(self._get_bank(timeout_seconds))
+        while True:
+            result = self._bank.client.score_patches(
+                self.part_type,
+                patches,
+                top_count=top_count,
+                extractor_id=self._bank.extractor_id,
+                timeout_seconds=round(max(deadline - time.monotonic(), 0.0), 3),
+            )
+            # It is below the floor only if a concurrent call has just returned a newer version.
+            if self._floor.advance_version(result.version, result.digest):
+                return result
+
+    def inspect_part(
+        self,
+        patches: ArrayLike,
+        *,
+        top_count: int | None = None,
+        timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
+    ) -> Verdict:
+        """Judge one part. It never raises: any failure gives "not_inspected" and the reason.
+
+        With `top_count`, only that many of the largest distances are computed and the others
+        are NaN. The score and the outcome are the same.
+        """
+        try:
+            result = self._score_part(patches, top_count, timeout_seconds)
+        except Exception as error:  # The line needs an outcome for every part.
+            if not isinstance(error, RefbankError):
+                logger.exception("the inspection failed")
+            return Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+        self._calibrator.request_version(result.version)
+        score = float(np.nanmax(result.distances))
+        verdict = Verdict(
+            outcome="not_inspected",
+            reason="the station has no calibration; call calibrate_threshold",
+            score=score,
+            version=result.version,
+            distances=result.distances,
+            vector_ids=result.vector_ids,
+        )
+        if (calibration := self._calibrator.calibration) is None:
+            return verdict
+        return dataclasses.replace(
+            verdict,
+            outcome="pass" if score <= calibration.threshold else "fail",
+            reason=None,
+            threshold=calibration.threshold,
+            calibration_version=calibration.version,
+        )
+
+    def get_state(self) -> StationState:
+        self._check_open()
+        with self._database.open_transaction():
+            patch_count, waiting_count = self._reference_set.count_patches()
+            entries = Outbox(self._database).list_entries()
+            quarantined_ids = self._reference_set.list_quarantined_batch_ids()
+            floor, error = self._floor.value, self._synchronizer.last_error
+            return StationState(
+                patch_count=patch_count,
+                waiting_patch_count=waiting_count,
+                discarded_patch_count=self._database.read_properties().discarded_patch_count,
+                unsent_contribution_count=sum(entry.is_unsent() for entry in entries),
+                used_disk_bytes=self._database.count_used_bytes(),
+                quarantined_batch_ids=quarantined_ids,
+                suspect_contribution_ids=[
+                    entry.receipt.contribution_id
+                    for entry in entries
+                    if entry.receipt is not None
+                    and not entry.is_retracted
+                    and not set(entry.batch_ids).isdisjoint(quarantined_ids)
+                ],
+                floor_version=None if floor is None else floor[0],
+                calibration=self._calibrator.calibration,
+                last_sync_error=None if error is None else str(error),
+            )

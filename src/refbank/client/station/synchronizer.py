@@ -1,0 +1,147 @@
+"""One sync: reconcile and send the outbox, recheck, summarize, and send the summary."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+import numpy as np
+
+from refbank.client.station.database import Database, Properties
+from refbank.client.station.delivery import Delivery
+from refbank.client.station.outbox import Outbox
+from refbank.client.station.recheck import invalidate_covers, score_uncovered
+from refbank.client.station.reference_set import ReferenceSet
+from refbank.client.station.remote_bank import RemoteBank
+from refbank.client.station.summary import POOL_BYTES, Candidates
+from refbank.errors import OverloadedError, UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import Receipt
+from refbank.vectors import Vectors
+
+# A sync with less of the hourly budget left selects nothing: a backlog would be rescored for a
+# contribution of a few vectors.
+_MIN_BUDGET_SHARE = 1 / 16
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SyncLimits:
+    upload_vectors_per_hour: int
+    retention_seconds: float
+    max_retained_bytes: int
+
+
+class Synchronizer:
+    """Not thread-safe: one sync runs at a time."""
+
+    def __init__(
+        self,
+        database: Database,
+        reference_set: ReferenceSet,
+        limits: SyncLimits,
+        clock: Callable[[], float],
+    ) -> None:
+        self._database, self._reference_set = database, reference_set
+        self._outbox, self._limits, self._clock = Outbox(database), limits, clock
+        self.last_error: UnavailableError | None = None
+
+    @contextmanager
+    def _record_unavailability(self) -> Iterator[None]:
+        try:
+            yield
+        except UnavailableError as error:
+            logger.warning("the sync is incomplete, and the next one resumes it: %s", error)
+            self.last_error = error
+
+    def sync_contributions(self, bank: RemoteBank) -> list[Receipt]:
+        database, reference_set, limits = self._database, self._reference_set, self._limits
+        started_at, self.last_error = self._clock(), None
+        delivery = Delivery(database, reference_set, bank, started_at)
+        array_ids = reference_set.list_array_ids()
+        with database.update_properties() as properties:
+            self._refill_budget(properties, started_at)
+        available_count = int(limits.upload_vectors_per_hour - properties.spent_vector_count)
+        has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
+        with self._record_unavailability():
+            head = bank.read_head()
+            delivery.reconcile_ledger(head)
+            delivery.send_entries()
+            self._outbox.expire_vectors(
+                started_at - limits.retention_seconds, limits.max_retained_bytes
+            )
+            invalidate_covers(database, reference_set, bank, head)
+            if head is not None and has_budget:
+                score_uncovered(database, reference_set, bank, head, array_ids)
+        # An overloaded cluster would only get more work from an unfiltered summary.
+        if has_budget and not isinstance(self.last_error, OverloadedError):
+            self._summarize_patches(array_ids, available_count, delivery.min_sequence)
+        if self.last_error is None:
+            with self._record_unavailability():
+                delivery.send_entries()
+        return delivery.receipts
+
+    def _refill_budget(self, properties: Properties, now: float) -> None:
+        rate = self._limits.upload_vectors_per_hour
+        refill_count = max(now - properties.spent_at, 0.0) * rate / 3600
+        spent_count = min(properties.spent_vector_count, rate)
+        properties.spent_vector_count = max(spent_count - refill_count, 0.0)
+        properties.spent_at = now
+
+    def _read_kept_points(self, checked_version: int) -> Iterator[Vectors]:
+        """Yield the station's own points that cover patches, in groups of about POOL_BYTES.
+
+        Online, these are the entries that `checked_version` does not list. Once it does, only
+        the bank covers: a kept point that is not a bank row would double the radius. Offline,
+        the newest listed entries stand in for the bank.
+        """
+        listed_bytes_left = POOL_BYTES if self.last_error else 0
+        quarantined_ids = self._reference_set.list_quarantined_batch_ids()
+        group: list[Vectors] = []
+        for entry in reversed(self._outbox.list_entries()):
+            if entry.version is not None and entry.version <= checked_version:
+                if listed_bytes_left <= 0:
+                    continue
+                listed_bytes_left -= entry.byte_count
+            if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is not None:
+                group.append(vectors)
+            if sum(item.nbytes for item in group) >= POOL_BYTES:
+                yield np.concatenate(group)
+                group = []
+        if group:
+            yield np.concatenate(group)
+
+    def _summarize_patches(
+        self, array_ids: list[int], available_count: int, min_sequence: int
+    ) -> None:
+        """Move up to `available_count` uncovered patches to the outbox, farthest first."""
+        database, properties = self._database, self._database.read_properties()
+        if properties.dimension is None:
+            return
+        threshold, dimension = properties.filter_threshold, properties.dimension
+        while available_count > 0:
+            candidates = Candidates(self._reference_set, array_ids, threshold, dimension)
+            for points in self._read_kept_points(properties.checked_version):
+                candidates.cover_with(points)
+            max_count = min(available_count, POOL_BYTES // (4 * dimension))
+            vectors, origins = candidates.select_farthest(max_count)
+            with database.open_transaction():
+                residual_radius = candidates.record_selection()
+                if len(vectors) == 0:
+                    return
+                with database.update_properties() as properties:
+                    properties.spent_vector_count += len(vectors)
+                self._reference_set.evict_segments(vectors.nbytes + origins.nbytes)
+                self._outbox.add_entry(
+                    vectors,
+                    origins,
+                    min_sequence=min_sequence,
+                    residual_radius=max(residual_radius, properties.discarded_radius),
+                    filter_threshold=threshold,
+                )
+                trigger_failpoint("station-during-outbox-write")
+            trigger_failpoint("station-after-outbox-write")
+            available_count = available_count - max_count if len(vectors) == max_count else 0

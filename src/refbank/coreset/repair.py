@@ -174,20 +174,34 @@ class _Repair:
         if len(insertion_distances) == 0:
             return np.empty(0, np.int64)
         member_ids = _find_closest_members(bank, 2 * len(insertion_distances))
+        member_ids = member_ids[state.covering_ids[member_ids] >= 0]
+        evicted_ids, kept_ids = _order_endpoints(state, member_ids, state.covering_ids[member_ids])
         evicted: dict[int, None] = {}
-        for member_id, covering_id, distance in zip(
-            member_ids.tolist(),
-            state.covering_ids[member_ids].tolist(),
+        for evicted_id, kept_id, distance in zip(
+            evicted_ids.tolist(),
+            kept_ids.tolist(),
             state.distances[member_ids].tolist(),
             strict=True,
         ):
             if not insertion_distances[len(evicted)] > self._slack * distance:
                 break
-            if member_id not in evicted and covering_id not in evicted:
-                evicted[member_id] = None
+            if evicted_id not in evicted and kept_id not in evicted:
+                evicted[evicted_id] = None
                 if len(evicted) == len(insertion_distances):
                     break
         return np.fromiter(evicted, np.int64)
+
+
+def _order_endpoints(
+    state: CoverageState, first_ids: VectorIds, second_ids: VectorIds
+) -> tuple[VectorIds, VectorIds]:
+    """Return the endpoint to evict and the endpoint to keep: the one that covers more vectors."""
+    covering_ids = state.covering_ids[(state.statuses == COVERED) & (state.covering_ids >= 0)]
+    covered_counts = np.bincount(covering_ids, minlength=state.vector_count)
+    keeps_first = covered_counts[first_ids] > covered_counts[second_ids]
+    return np.where(keeps_first, second_ids, first_ids), np.where(
+        keeps_first, first_ids, second_ids
+    )
 
 
 def _find_closest_members(bank: WorkingBank, count: int) -> VectorIds:

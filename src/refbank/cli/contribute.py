@@ -22,6 +22,8 @@ from refbank.cli.output import create_progress, print_json, print_records
 from refbank.client.async_client import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
 from refbank.vectors import reshape_to_rows
 
@@ -43,8 +45,8 @@ def contribute_file(
     part_type: PartTypeArgument,
     file: Annotated[Path, typer.Argument(help=".npy array whose last axis is the dimension.")],
     station_id: Annotated[
-        str, typer.Option(help="Contributor; a station's credential permits only its own ID.")
-    ] = "import",
+        str | None, typer.Option(help="Contributor.", show_default="the credential's subject")
+    ] = None,
     sequence: Annotated[
         int | None,
         typer.Option(
@@ -68,6 +70,8 @@ def contribute_file(
     array = read_array(file)
     with open_client(config) as client, create_progress() as progress:
         dimension = client.get_part_type(part_type).dimension
+        if station_id is None:
+            station_id = read_claims(read_config_file(config, ClientConfig).token.strip()).subject
         rows = reshape_to_rows(array, dimension, name=str(file))
         if len(rows) == 0:
             raise InvalidInputError(f"{file} is empty; expected at least one row")

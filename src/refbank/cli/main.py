@@ -21,6 +21,7 @@ COMMANDS = {
     "status": ("status:print_status", "Show the nodes and part types."),
     "versions": ("versions:list_versions", "List a part type's versions."),
     "export": ("export:export_version", "Write a version's rows to a .npy file."),
+    "verify": ("verify:verify_bank", "Recompute a version's digest, ledger and certificate."),
     "contributions": ("contributions:application", "List, trace and retract contributions."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
 }

@@ -33,5 +33,10 @@ def verify_token(cluster_secret: str, token: str) -> Credential:
         signature.encode(), _sign_claims(cluster_secret, claims)
     ):
         raise AuthenticationError("the bearer token is missing or was not issued by this cluster")
-    _, role, subject, credential_id = claims.split("~")
+    return read_claims(token)
+
+
+def read_claims(token: str) -> Credential:
+    """Return the credential in a token that the cluster accepts. Nothing is verified here."""
+    _, role, subject, credential_id, _ = token.split("~")
     return Credential(credential_id=credential_id, role=_ROLES[role], subject=subject)

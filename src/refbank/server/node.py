@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import os
 
 import psutil
 
+from refbank.cores import count_available_cores
 from refbank.files import create_directory
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.transport import Transport
@@ -31,12 +31,6 @@ from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
 
 logger = logging.getLogger(__name__)
-
-
-def count_available_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
 
 
 class Node:

@@ -44,7 +44,7 @@ class RecordingClient(Client):
 
     uploads: dict[str, Upload]  # by contribution ID
 
-    def submit_contribution(self, part_type: str, vectors: Any, **options: Any) -> Receipt:  # type: ignore[override]
+    def submit_contribution(self, part_type: str, vectors: Any, **options: Any) -> Receipt:
         receipt, head_version = super().submit_contribution(part_type, vectors, **options), 0
         with contextlib.suppress(NotFoundError):
             head_version = self.get_manifest(part_type).version

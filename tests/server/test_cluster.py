@@ -49,7 +49,8 @@ def check_scores(client, name, version=None):
 
 class TestSharedCluster:
     @pytest.fixture(scope="class", params=["sqlite", "etcd"])
-    def cluster(self, request, tmp_path_factory):
+    @classmethod
+    def cluster(cls, request, tmp_path_factory):
         directory = tmp_path_factory.mktemp("cluster")
         with LocalCluster(directory, 3, request.param) as cluster:
             yield cluster

@@ -143,7 +143,7 @@ class Publication:
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
         await self._archive.replicate_blobs(digests, self._head_version, wait_for_all=True)
         trigger_failpoint("publish-after-replication")
-        await self._services.placement.stage_version(self._name, draft.digest)
+        await self._services.placement.stage_version(draft)
         trigger_failpoint("publish-after-staging")
 
     async def _commit_draft(

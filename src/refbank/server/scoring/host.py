@@ -64,9 +64,8 @@ class ShardHost:
 
     async def stage_version(self, name: str, request: StageRequest) -> None:
         replica = await self.open_replica(name)
-        await replica.load_version(
-            request.digest, {*request.shards, *self._list_served_shards(name)}
-        )
+        served_shards = replica.current.shards if replica.current else ()
+        await replica.load_version(request.digest, {*request.shards, *served_shards})
 
     async def _follow_head(self, name: str) -> None:
         try:

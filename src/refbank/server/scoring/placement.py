@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import msgspec
 
+from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Catalog
@@ -37,13 +38,17 @@ class Placement:
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts
 
-    def get_plan(self, pool: str) -> dict[str, Assignment]:
-        heads, demands = self._catalog.heads, self._catalog.demands
+    def get_plan(self, pool: str, draft: Manifest | None = None) -> dict[str, Assignment]:
+        """Return the current plan, or the plan that will hold once `draft` is committed."""
+        row_counts = {name: head.row_count for name, head in self._catalog.heads.items()}
+        if draft is not None:
+            row_counts[draft.part_type] = draft.row_count
+        demands = self._catalog.demands
         hosts = self._list_hosts(pool)
         pool_demands = [
             Demand(
                 part_type,
-                heads[name].row_count if name in heads else 0,
+                row_counts.get(name, 0),
                 demands.get(name, {}).get(pool, 0.0),
             )
             for name, part_type in sorted(self._catalog.part_types.items())
@@ -58,10 +63,12 @@ class Placement:
         pool = self.get_pools().get(self._peers.member)
         return {} if pool is None else self.get_plan(pool)
 
-    def get_replicas(self, name: str) -> Assignment:
+    def get_replicas(self, name: str, draft: Manifest | None = None) -> Assignment:
         """Return the shards that each node, at any site, should hold."""
         pools = [CENTRAL_POOL, *self._catalog.part_types[name].settings.sites]
-        return {m: shards for pool in pools for m, shards in self.get_plan(pool)[name].items()}
+        return {
+            m: shards for pool in pools for m, shards in self.get_plan(pool, draft)[name].items()
+        }
 
     def is_loaded(self, name: str, assignment: Assignment) -> bool:
         """Return whether every node of `assignment` reports all of its shards."""
@@ -88,13 +95,14 @@ class Placement:
             part_type=part_type, version=head.version, digest=head.digest, replicas=replicas
         )
 
-    async def stage_version(self, name: str, digest: str) -> None:
+    async def stage_version(self, draft: Manifest) -> None:
         """Load a draft on the replicas, so that it is scoreable the moment it is committed."""
-        replicas, central = self.get_replicas(name), self.get_plan(CENTRAL_POOL)[name]
+        name = draft.part_type
+        replicas, central = self.get_replicas(name, draft), self.get_plan(CENTRAL_POOL, draft)[name]
         required = {shard for shards in central.values() for shard in shards}
 
         async def stage_on_member(member: Member) -> None:
-            request = StageRequest(digest=digest, shards=replicas[member])
+            request = StageRequest(digest=draft.digest, shards=replicas[member])
             path = f"/internal/part-types/{name}/staged"
             await self._peers.call_peer(member, "PUT", path, message=request)
 

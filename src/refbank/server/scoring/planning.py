@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.peers import rank_members
@@ -55,6 +55,12 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
     plan: dict[str, Assignment] = {demand.part_type.name: {} for demand in demands}
     if not hosts:
         return plan
+    # If the full banks fit, they get their room from the start, and never move as they grow.
+    full_demands = [replace(demand, row_count=demand.part_type.capacity) for demand in demands]
+    full_bytes = [demand.shard_bytes * demand.part_type.shard_count for demand in full_demands]
+    memory_bytes = [host.memory_bytes for host in hosts]
+    if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
+        demands = full_demands
     by_member = {host.member: host for host in hosts}
     used_bytes: Counter[Member] = Counter()
     used_cores = dict.fromkeys(by_member, 0.0)

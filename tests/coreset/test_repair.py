@@ -183,7 +183,7 @@ def arguments(create_bank):
 def test_inputs_from_another_bank_are_refused(arguments, position, corrupt, message):
     arguments[position] = corrupt(arguments[position])
     with pytest.raises(RefbankError, match=message):
-        repair_bank(*arguments, capacity=3)
+        repair_bank(*arguments, capacity=3, epsilon=0.01)
 
 
 @pytest.mark.parametrize(
@@ -192,13 +192,13 @@ def test_inputs_from_another_bank_are_refused(arguments, position, corrupt, mess
 )
 def test_invalid_options_are_refused(arguments, options):
     with pytest.raises(InvalidInputError, match=next(iter(options))):
-        repair_bank(*arguments, **{"capacity": 3, **options})
+        repair_bank(*arguments, **{"capacity": 3, "epsilon": 0.01, **options})
 
 
 def test_unfinished_repair_raises(arguments, monkeypatch):
     monkeypatch.setattr(repair._Repair, "run_round", lambda self: False)
     with pytest.raises(RefbankError, match="certificate fails"):
-        repair_bank(*arguments[:5], None, capacity=3)
+        repair_bank(*arguments[:5], None, capacity=3, epsilon=0.01)
 
 
 def test_change_sets_apply_only_in_order(create_bank):

@@ -1,7 +1,7 @@
 """Farthest-first selection, the merge tree and the coverage certificate. No I/O."""
 
 from refbank.coreset.greedy import GreedyResult, extend_greedy, select_greedy
-from refbank.coreset.repair import DEFAULT_EPSILON, RepairResult, repair_bank
+from refbank.coreset.repair import RepairResult, repair_bank
 from refbank.coreset.sources import ArraySource, VectorSource
 from refbank.coreset.state import CoverageChanges, CoverageState
 from refbank.coreset.tree import (
@@ -13,7 +13,6 @@ from refbank.coreset.tree import (
 )
 
 __all__ = [
-    "DEFAULT_EPSILON",
     "FAN_IN",
     "ArraySource",
     "CoverageChanges",

@@ -22,7 +22,6 @@ from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
 from refbank.vectors import Distances, VectorIds
 
-DEFAULT_EPSILON = 0.01
 # A round holds the vectors of at most max(capacity, this many) candidates in memory.
 MIN_CANDIDATE_LIMIT = 1 << 18
 FIRST_RESCORE_COUNT = 64
@@ -52,7 +51,7 @@ def repair_bank(
     proposal: Summary | None,
     *,
     capacity: int,
-    epsilon: float = DEFAULT_EPSILON,
+    epsilon: float,
     retracted_vector_ids: ArrayLike = (),
     thread_count: int = 1,
 ) -> RepairResult:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -27,7 +27,7 @@ class Report:
     """The violations, and how much evidence the history held."""
 
     violations: list[Violation] = field(default_factory=list)
-    fault_counts: Counter[str] = field(default_factory=Counter)
+    fault_counts: dict[str, int] = field(default_factory=dict)
     version_count: int = 0
     score_count: int = 0
     acknowledged_write_count: int = 0  # distinct contributions and retractions
@@ -96,7 +96,7 @@ def check_history(
         if isinstance(event, QuorumChange):
             quorum_changes.append(event)
         elif isinstance(event, Fault):
-            report.fault_counts[event.name] += 1
+            report.fault_counts[event.name] = report.fault_counts.get(event.name, 0) + 1
         elif isinstance(event, Failure):
             report.violations.append(Violation(event.promise, event.description))
         else:

@@ -149,7 +149,6 @@ class Fault(_Event, frozen=True, kw_only=True):
     """An injected fault; for counting and diagnosis only."""
 
     name: str
-    description: str
     started_at: float
 
 

@@ -93,12 +93,12 @@ def measure_greedy_ratio(manifest: Manifest, bank: Bank) -> float:
 
 
 def check_coverage(coverage: Coverage, manifest: Manifest, bank: Bank) -> Iterator[Violation]:
-    """Patches that a station withheld are within the bound that the manifest states for them."""
+    """Each approved patch was either acknowledged, or withheld within the filter threshold."""
     radius = reference.compute_coverage_radius(unpack_array(coverage.patches), bank.rows)
-    bound = manifest.coverage_radius + manifest.residual_radius
+    bound = max(manifest.coverage_radius, manifest.filter_threshold)
     if radius > bound * _UPPER_TOLERANCE:
         yield Violation(
             "P4",
             f"station_id={coverage.station_id} has an approved patch at distance {radius} from "
-            f"version={manifest.version}; coverage_radius + residual_radius is {bound}",
+            f"version={manifest.version}; expected at most {bound}",
         )

@@ -29,9 +29,8 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
     for version, observed in digests.items():
         if len(observed - {None}) > 1:
             yield Violation("P2", f"version={version} has the digests {observed - {None}}")
-    for version in range(1, max(digests, default=0) + 1):
-        if version not in history.snapshots:
-            yield Violation("history", f"version={version} has no snapshot")
+    if missing := set(range(1, max(digests, default=0) + 1)) - history.snapshots.keys():
+        yield Violation("history", f"{len(missing)} versions from {min(missing)} have no snapshot")
 
 
 def check_monotonicity(history: PartTypeHistory) -> Iterator[Violation]:

@@ -1,0 +1,121 @@
+"""The fault campaign: `python -m refbank.testing.faults --help`."""
+
+import dataclasses
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from refbank.deployment.topology import MetadataKind
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.testing.faults import audit
+from refbank.testing.faults.plant import create_recording_client, run_plant
+from refbank.testing.faults.runner import REPORT_NAME, draw_fault_names, run_faults
+from refbank.testing.faults.sandbox import get_sandbox_prefix
+from refbank.testing.faults.station_load import PlantDirectory
+from refbank.testing.faults.testbed import RunOptions
+from refbank.testing.history import HistoryWriter, Report, Violation
+
+_PRINTED_VIOLATION_COUNT = 5
+
+FaultsOption = Annotated[
+    list[str] | None, typer.Option("--fault", help="Inject these, in order, instead of a draw.")
+]
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
+
+
+def _run_in_sandbox(directory: Path, options: RunOptions, fault_names: list[str]) -> Report:
+    command = [sys.executable, "-m", __package__, "run", directory, msgspec.json.encode(options)]
+    result = subprocess.run(
+        [*get_sandbox_prefix(), *command, *fault_names], stderr=subprocess.PIPE, text=True
+    )
+    if result.returncode != 0:
+        return Report([Violation("history", f"the run crashed: {result.stderr}")])
+    report = msgspec.json.decode((directory / REPORT_NAME).read_bytes(), type=Report)
+    if not report.violations:
+        for image_path in directory.glob("*.ext4"):
+            image_path.unlink()
+    return report
+
+
+@app.command("campaign")
+def run_campaign(
+    output_directory: Path,
+    first_seed: int = 1,
+    run_count: int = 12,
+    faults_per_run: int = 90,
+    parallel_run_count: int = 4,
+    metadata: MetadataKind = "etcd",
+    fault_names: FaultsOption = None,
+) -> None:
+    """Inject faults into 5-node clusters, one for each seed; exit with 1 on a violation."""
+
+    def run_seed(seed: int) -> Report:
+        options = RunOptions(seed, metadata, is_sandboxed=True)
+        directory = output_directory.absolute() / f"{metadata}-{seed}"
+        names = fault_names or draw_fault_names(options, faults_per_run)
+        report = _run_in_sandbox(directory, options, names)
+        figures = dataclasses.asdict(report) | {
+            "violations": len(report.violations),
+            "fault_counts": sum(report.fault_counts.values()),
+        }
+        print(directory, figures, *report.violations[:_PRINTED_VIOLATION_COUNT], sep="\n  ")
+        sys.stdout.flush()
+        return report
+
+    with ThreadPoolExecutor(parallel_run_count) as pool:
+        reports = list(pool.map(run_seed, range(first_seed, first_seed + run_count)))
+    fault_counts = sum((Counter(report.fault_counts) for report in reports), Counter[str]())
+    violation_count = sum(len(report.violations) for report in reports)
+    print(
+        f"{fault_counts.total()} faults of {len(fault_counts)} kinds, {violation_count} violations"
+    )
+    raise typer.Exit(1 if violation_count else 0)
+
+
+@app.command("run", hidden=True)
+def run_sandboxed(directory: Path, encoded_options: str, fault_names: list[str]) -> None:
+    run_faults(directory, msgspec.json.decode(encoded_options, type=RunOptions), fault_names)
+
+
+@app.command("prepare")
+def prepare_cluster(client_config: Path, history_directory: Path) -> None:
+    """On a new cluster whose faults you inject yourself: create the workload's part types."""
+    config = read_config_file(client_config, ClientConfig)
+    with create_recording_client(HistoryWriter(history_directory, "prepare"), config) as client:
+        audit.create_part_types(client)
+
+
+@app.command("plant")
+def start_plant(
+    plant_directory: Path,
+    client_config: Path,
+    history_directory: Path,
+    seed: int = 1,
+    endpoints: Annotated[list[str] | None, typer.Option("--endpoint")] = None,
+) -> None:
+    """Send and record one plant's load until killed. Use a new seed for each start."""
+    config = read_config_file(client_config, ClientConfig)
+    config = msgspec.structs.replace(config, endpoints=tuple(endpoints or config.endpoints))
+    run_plant(config, plant_directory, history_directory, seed)
+
+
+@app.command("audit")
+def audit_cluster(
+    client_config: Path, history_directory: Path, plant_directories: list[Path]
+) -> None:
+    """After the plants have stopped: record every version, which completes the history."""
+    config = read_config_file(client_config, ClientConfig)
+    history = HistoryWriter(history_directory, "audit")
+    with create_recording_client(history, config) as client:
+        audit.complete_history(client, history, map(PlantDirectory, plant_directories))
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,90 @@
+"""Every fault by name, and what each needs from the machine."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable
+
+from refbank.testing.faults import (
+    disk_faults,
+    membership_faults,
+    network_faults,
+    process_faults,
+    station_faults,
+)
+from refbank.testing.faults.failpoint_faults import interrupt_at_failpoint, list_failpoints
+from refbank.testing.faults.sandbox import can_mount_disks
+from refbank.testing.faults.testbed import FaultTestbed, RunOptions
+
+Fault = Callable[[FaultTestbed], None]
+
+_PORTABLE_FAULTS: list[Fault] = [
+    process_faults.kill_minority,
+    process_faults.pause_minority,
+    process_faults.kill_merger,
+    process_faults.pause_merger,
+    process_faults.kill_children,
+    process_faults.restart_gracefully,
+    process_faults.crash_repeatedly,
+    process_faults.kill_all,
+    process_faults.pause_all,
+    process_faults.kill_majority,
+    process_faults.pause_majority,
+    process_faults.hide_shard,
+    disk_faults.empty_disks,
+    disk_faults.restore_disks,
+    disk_faults.form_stale_majority,
+    disk_faults.corrupt_stopped_disks,
+    disk_faults.corrupt_running_disks,
+    station_faults.kill_station,
+    station_faults.empty_station_disk,
+    station_faults.restore_station_disk,
+    station_faults.return_with_backlog,
+    station_faults.jump_station_clock,
+    membership_faults.replace_dead_node,
+    membership_faults.add_and_remove_voter,
+    membership_faults.add_and_lose_scoring_node,
+]
+_ETCD_FAULTS: list[Fault] = [
+    process_faults.kill_etcd_leader,
+    process_faults.pause_etcd_leader,
+    process_faults.pause_etcd_process,
+]
+_NETWORK_FAULTS: list[Fault] = [
+    network_faults.partition_minority,
+    network_faults.partition_merger,
+    network_faults.partition_all,
+    network_faults.partition_with_bridge,
+    network_faults.drop_packets_one_way,
+    network_faults.drop_connections_one_way,
+    network_faults.drop_replies_to_plants,
+    network_faults.drop_random_packets,
+]
+_MOUNTED_DISK_FAULTS: list[Fault] = [
+    disk_faults.fill_minority_disks,
+    disk_faults.fill_all_disks,
+    disk_faults.slow_disks,
+    disk_faults.cut_minority_power,
+    disk_faults.cut_all_power,
+    station_faults.cut_station_power,
+]
+
+
+def list_faults(options: RunOptions) -> dict[str, Fault]:
+    """Return the faults that a run with `options` can inject on this machine."""
+    has_etcd = options.metadata == "etcd"
+    groups: list[tuple[list[Fault], bool]] = [
+        (_PORTABLE_FAULTS, True),
+        (_ETCD_FAULTS, has_etcd),
+        (_NETWORK_FAULTS, options.is_sandboxed),
+        ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
+        (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
+        ([process_faults.jump_clocks], process_faults.FAKETIME_LIBRARY is not None),
+    ]
+    faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
+    for failpoint in list_failpoints():
+        if has_etcd or not failpoint.is_in_admission:
+            for action in ("kill", "stop"):
+                fault = functools.partial(interrupt_at_failpoint, failpoint, action)
+                faults[f"{action}@{failpoint.name}"] = fault
+    return faults

@@ -1,0 +1,255 @@
+"""Lost, old, corrupt, full and slow disks of nodes. Each function injects one fault."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import logging
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from blake3 import blake3
+
+from refbank.testing.faults import audit
+from refbank.testing.faults.part_types import PART_TYPES
+from refbank.testing.faults.process_faults import restart_bare_majority
+from refbank.testing.faults.sandbox import Disk, run_command
+from refbank.testing.faults.testbed import FaultTestbed
+
+_CORRUPT_BLOB_COUNT = 24
+_DIGEST_LENGTH = 64
+
+logger = logging.getLogger(__name__)
+
+
+def replace_content(directory: Path, backup_directory: Path | None = None) -> None:
+    """Empty `directory`, which may be a mount point, and move a backup's content into it."""
+    for path in directory.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+    if backup_directory is not None:
+        run_command("cp", "-a", f"{backup_directory}/.", directory)
+        shutil.rmtree(backup_directory)
+
+
+def _back_up_disk(testbed: FaultTestbed, index: int) -> Path:
+    """Copy a running node's directory at one instant, like a volume snapshot."""
+    backup_directory = testbed.directory / f"node-{index}.backup"
+    testbed.cluster.pause_node(index)
+    time.sleep(0.3)  # Lets system calls that are in progress end.
+    run_command("cp", "-a", testbed.cluster.get_data_directory(index), backup_directory)
+    testbed.cluster.resume_node(index)
+    return backup_directory
+
+
+def restart_with_empty_disks(testbed: FaultTestbed, indices: Sequence[int]) -> None:
+    testbed.kill_nodes(indices)
+    for index in indices:
+        replace_content(testbed.cluster.get_data_directory(index))
+    testbed.start_nodes(indices)
+
+
+def empty_disks(testbed: FaultTestbed) -> None:
+    restart_with_empty_disks(testbed, testbed.choose_minority())
+    testbed.expect_publishing()
+
+
+def restore_disks(testbed: FaultTestbed) -> None:
+    backups = {index: _back_up_disk(testbed, index) for index in testbed.choose_minority()}
+    testbed.expect_publishing()
+    testbed.expect_recovery()
+    testbed.kill_nodes(list(backups))
+    for index, backup_directory in backups.items():
+        replace_content(testbed.cluster.get_data_directory(index), backup_directory)
+    testbed.start_nodes(backups)
+    testbed.expect_publishing()
+
+
+def form_stale_majority(testbed: FaultTestbed) -> None:
+    """A node loses writes that a bare majority held, and meets the nodes that missed them.
+
+    With an empty disk it returns before any node that has the writes. With an old disk, one of
+    those is up, because otherwise no protocol could detect the loss.
+    """
+    lagging = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
+    victim, witness, *others = testbed.list_other_nodes(lagging)
+    backup_directory = _back_up_disk(testbed, victim) if testbed.rng.random() < 0.5 else None
+    logger.info("victim %d has backup %s; witness %d", victim, backup_directory, witness)
+    testbed.kill_nodes(lagging)
+    testbed.expect_publishing()
+    with testbed.allow_lost_quorum():
+        testbed.kill_nodes([victim, *others, *([] if backup_directory else [witness])])
+        replace_content(testbed.cluster.get_data_directory(victim), backup_directory)
+        testbed.start_nodes([victim, *lagging])
+        if backup_directory is None:
+            time.sleep(8.0)
+            testbed.expect_no_acknowledgement([victim, *lagging])
+            testbed.start_nodes([witness])
+    testbed.expect_publishing()
+    testbed.start_nodes(testbed.nodes)
+
+
+def _flip_bit(testbed: FaultTestbed, path: Path) -> None:
+    """Flip one bit in the used part of a file; a log file has a preallocated end."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        if content := file.read().rstrip(b"\0"):
+            offset = testbed.rng.randrange(len(content))
+            file.seek(offset)
+            file.write(bytes([content[offset] ^ 1 << testbed.rng.randrange(8)]))
+            logger.info("flipped a bit at offset %d of %s", offset, path)
+
+
+def _flip_bits(testbed: FaultTestbed, index: int) -> None:
+    """Corrupt some blobs, mostly new ones, and about half of the other files."""
+    directory = testbed.cluster.get_data_directory(index)
+    modified_at = {}
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file():
+                modified_at[path] = path.stat().st_mtime
+    paths = sorted(modified_at, key=modified_at.__getitem__)
+    blobs = [path for path in paths if len(path.name) == _DIGEST_LENGTH]
+    for candidates in (blobs[-4 * _CORRUPT_BLOB_COUNT :], blobs):
+        for path in testbed.rng.sample(candidates, min(len(blobs), _CORRUPT_BLOB_COUNT // 2)):
+            _flip_bit(testbed, path)
+    for path in paths:
+        if len(path.name) != _DIGEST_LENGTH and testbed.rng.random() < 0.5:
+            _flip_bit(testbed, path)
+
+
+def corrupt_stopped_disks(testbed: FaultTestbed) -> None:
+    indices = testbed.choose_minority()
+    testbed.kill_nodes(indices)
+    for index in indices:
+        _flip_bits(testbed, index)
+    testbed.start_nodes(indices)
+    testbed.expect_publishing()
+
+
+def corrupt_running_disks(testbed: FaultTestbed) -> None:
+    """The restart at the end makes the nodes read what they had only written."""
+    indices = testbed.choose_minority()
+    for index in indices:
+        _flip_bits(testbed, index)
+    testbed.expect_publishing()
+    testbed.kill_nodes(indices)
+    testbed.start_nodes(indices)
+
+
+@contextlib.contextmanager
+def _repeat_in_background(action: Callable[[], None]) -> Iterator[None]:
+    is_done = threading.Event()
+
+    def repeat_action() -> None:
+        while not is_done.wait(0.05):
+            action()
+
+    action()
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(repeat_action)
+        try:
+            yield
+        finally:
+            is_done.set()
+        future.result()
+
+
+@contextlib.contextmanager
+def _keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
+    def fill_disks() -> None:  # Garbage collection keeps freeing space.
+        for disk in disks:
+            disk.fill_free_space()
+
+    try:
+        with _repeat_in_background(fill_disks):
+            yield
+    finally:
+        for disk in disks:
+            disk.release_free_space()
+
+
+def fill_minority_disks(testbed: FaultTestbed) -> None:
+    with _keep_disks_full([testbed.get_disk(index) for index in testbed.choose_minority()]):
+        testbed.expect_publishing()
+        testbed.sleep_randomly(5.0)
+        testbed.expect_publishing()
+
+
+def fill_all_disks(testbed: FaultTestbed) -> None:
+    disks = [testbed.get_disk(index) for index in testbed.voters]
+    with testbed.allow_lost_quorum(), _keep_disks_full(disks):
+        testbed.sleep_randomly(10.0)
+        testbed.expect_serving()
+    testbed.expect_publishing()
+
+
+def slow_disks(testbed: FaultTestbed) -> None:
+    """Block all writes of a minority for up to 3 s at a time, with 50 ms in between."""
+    disks = [testbed.get_disk(index) for index in testbed.choose_minority()]
+    stall_seconds = testbed.rng.choice([0.3, 1.0, 3.0])
+
+    def stall_disks() -> None:
+        with contextlib.ExitStack() as stack:
+            for disk in disks:
+                disk.block_writes()
+                stack.callback(disk.unblock_writes)
+            time.sleep(stall_seconds)
+
+    with _repeat_in_background(stall_disks):
+        testbed.expect_publishing()
+
+
+def _cut_power(testbed: FaultTestbed, indices: Sequence[int]) -> None:
+    for index in indices:
+        testbed.cluster.pause_node(index)
+    for index in indices:
+        testbed.get_disk(index).cut_power()
+    testbed.kill_nodes(indices)
+    for index in indices:
+        testbed.get_disk(index).restore_power()
+
+
+def cut_minority_power(testbed: FaultTestbed) -> None:
+    indices = testbed.choose_minority()
+    _cut_power(testbed, indices)
+    testbed.expect_publishing()
+    testbed.start_nodes(indices)
+
+
+def cut_all_power(testbed: FaultTestbed) -> None:
+    with testbed.allow_lost_quorum():
+        _cut_power(testbed, testbed.nodes)
+    restart_bare_majority(testbed)
+
+
+def expect_repaired_disks(testbed: FaultTestbed) -> None:
+    """Every voting node ends up with intact blobs only, and all those of the version chain."""
+    required = {
+        part_type.name: {
+            digest
+            for manifest in testbed.client.list_manifests(part_type.name, limit=1000)
+            for digest in (manifest.digest, manifest.ledger, manifest.row_changes)
+        }
+        for part_type in PART_TYPES
+    }
+
+    def list_problems() -> list[str]:
+        problems = []
+        for index, name in itertools.product(testbed.voters, required):
+            directory = testbed.cluster.get_data_directory(index) / "part-types" / name
+            paths = list(directory.rglob("?" * _DIGEST_LENGTH))
+            missing = required[name] - {path.name for path in paths}
+            problems += [f"{directory} lacks blob {digest}" for digest in missing]
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    if blake3(path.read_bytes()).hexdigest() != path.name:
+                        problems.append(f"{path} is corrupt")
+        return problems
+
+    audit.wait_until_resolved("recovery", list_problems)

@@ -1,0 +1,59 @@
+"""Membership changes under load. Each function leaves as many voters as it found."""
+
+from __future__ import annotations
+
+from refbank.testing.faults import audit
+from refbank.testing.faults.testbed import FaultTestbed
+
+
+def _add_node(testbed: FaultTestbed, *, is_voting: bool) -> int:
+    index = testbed.create_node(is_voting=is_voting)
+    with audit.require_success("membership", f"adding node-{index}"):
+        member = testbed.cluster.members[index]
+        testbed.client.add_member(member, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS)
+    testbed.cluster.start_node(index)
+    testbed.nodes.append(index)
+    testbed.voters += [index] if is_voting else []
+    testbed.expect_publishing()
+    testbed.expect_recovery()
+    return index
+
+
+def _remove_node(testbed: FaultTestbed, index: int) -> None:
+    """A node that is running stays so until the others have published without it."""
+    with audit.require_success("membership", f"removing node-{index}"):
+        testbed.client.remove_member(
+            f"node-{index}", timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS
+        )
+    testbed.nodes.remove(index)
+    testbed.voters = [voter for voter in testbed.voters if voter != index]
+    testbed.expect_publishing()
+    testbed.kill_nodes([index])
+
+
+def _update_endpoints(testbed: FaultTestbed) -> None:
+    testbed.connect_client()
+    testbed.kill_plants()
+    testbed.start_plants()
+    testbed.expect_serving()
+
+
+def replace_dead_node(testbed: FaultTestbed) -> None:
+    (index,) = testbed.choose_nodes(1)
+    testbed.kill_nodes([index])
+    _remove_node(testbed, index)
+    _add_node(testbed, is_voting=True)
+    _update_endpoints(testbed)
+
+
+def add_and_remove_voter(testbed: FaultTestbed) -> None:
+    _add_node(testbed, is_voting=True)
+    _remove_node(testbed, testbed.choose_nodes(1)[0])
+    _update_endpoints(testbed)
+
+
+def add_and_lose_scoring_node(testbed: FaultTestbed) -> None:
+    index = _add_node(testbed, is_voting=False)
+    testbed.kill_nodes([index])
+    testbed.expect_publishing()
+    _remove_node(testbed, index)

@@ -1,0 +1,88 @@
+"""One run: a sequence of faults on one cluster under load, and the check of its history."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from refbank.errors import InvalidInputError
+from refbank.testing.faults import audit
+from refbank.testing.faults.catalog import list_faults
+from refbank.testing.faults.disk_faults import expect_repaired_disks
+from refbank.testing.faults.targets import FailpointNotReachedError
+from refbank.testing.faults.testbed import FaultTestbed, RunOptions
+from refbank.testing.history import Report, check_history, events, read_history
+
+REPORT_NAME = "report.json"
+
+logger = logging.getLogger(__name__)
+
+
+def draw_fault_names(options: RunOptions, fault_count: int) -> list[str]:
+    """Return a seeded sequence in which no fault repeats before all others have occurred."""
+    names, rng = sorted(list_faults(options)), random.Random(options.seed)
+    drawn: list[str] = []
+    while len(drawn) < fault_count:
+        drawn += rng.sample(names, len(names))
+    return drawn[:fault_count]
+
+
+@contextlib.contextmanager
+def _log_to_file(path: Path) -> Iterator[None]:
+    package_logger, handler = logging.getLogger(__package__), logging.FileHandler(path)
+    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
+    package_logger.setLevel(logging.INFO)
+    package_logger.addHandler(handler)
+    with contextlib.closing(handler):
+        try:
+            yield
+        finally:
+            package_logger.removeHandler(handler)
+
+
+def _inject_faults(testbed: FaultTestbed, options: RunOptions, fault_names: Sequence[str]) -> None:
+    faults = list_faults(options)
+    for index, name in enumerate(fault_names):
+        testbed.sleep_randomly(1.0)
+        started_at = time.monotonic()
+        logger.info("fault %d: %s, at monotonic time %.3f", index, name, started_at)
+        try:
+            faults[name](testbed)
+            testbed.expect_recovery()
+        except FailpointNotReachedError:
+            logger.warning("%s was not reached, and does not count", name)
+            testbed.expect_recovery()
+        except audit.PromiseError as error:
+            description = f"fault {index} ({name}): {error.event.description}"
+            raise audit.PromiseError(error.event.promise, description) from error
+        else:
+            testbed.history.record_event(events.Fault(name=name, started_at=started_at))
+
+
+def run_faults(directory: Path, options: RunOptions, fault_names: Sequence[str]) -> Report:
+    """Run in the new `directory`, which afterwards holds the logs, the history and the report."""
+    if unknown_names := set(fault_names) - list_faults(options).keys():
+        raise InvalidInputError(f"faults {sorted(unknown_names)} do not exist for {options}")
+    directory.mkdir(parents=True)
+    with _log_to_file(directory / "faults.log"), FaultTestbed(directory, options) as testbed:
+        try:
+            _inject_faults(testbed, options, fault_names)
+            testbed.kill_plants()
+            plants = [plant.directory for plant in testbed.plants]
+            audit.complete_history(testbed.client, testbed.history, plants)
+            expect_repaired_disks(testbed)
+        except audit.PromiseError as error:
+            logger.error("%s", error)
+            testbed.history.record_event(error.event)
+    with threadpool_limits(1):
+        history = read_history(testbed.history_directory)
+        report = check_history(history, audit.LIVENESS_TIMEOUT_SECONDS)
+    (directory / REPORT_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
+    return report

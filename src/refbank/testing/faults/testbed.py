@@ -1,0 +1,275 @@
+"""One cluster under load, and what every fault expects of it."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import random
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from refbank.deployment.topology import MetadataKind, NodeSpec
+from refbank.errors import UnavailableError
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.testing.faults import audit
+from refbank.testing.faults.part_types import PART_TYPES
+from refbank.testing.faults.plant import create_recording_client
+from refbank.testing.faults.sandbox import Disk, Network, can_mount_disks
+from refbank.testing.faults.station_load import PlantDirectory
+from refbank.testing.history import HistoryWriter, RecordingClient
+from refbank.testing.history.events import QuorumChange
+from refbank.testing.local_cluster import LocalCluster
+
+PLANT_COUNT = 2
+_SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    seed: int
+    metadata: MetadataKind = "etcd"
+    node_count: int = 5
+    is_sandboxed: bool = False  # whether this process runs under `get_sandbox_prefix`
+
+
+class Plant:
+    """The process of one plant."""
+
+    def __init__(self, directory: PlantDirectory, command_prefix: Sequence[str]) -> None:
+        self.directory, self._command_prefix = directory, command_prefix
+        self.process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def start_process(self, arguments: Sequence[str | Path], environment: dict[str, str]) -> None:
+        command = [sys.executable, "-m", "refbank.testing.faults", "plant", self.directory.path]
+        with (self.directory.path / "plant.log").open("ab") as log_file:
+            self.process = subprocess.Popen(
+                [*self._command_prefix, *command, *arguments],
+                stdout=log_file,
+                stderr=log_file,
+                env=os.environ | environment,
+            )
+
+    def kill_process(self) -> None:
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+
+
+class FaultTestbed:
+    """Nodes are named by their LocalCluster index."""
+
+    def __init__(self, directory: Path, options: RunOptions) -> None:
+        self.directory, self.rng = directory, random.Random(options.seed)
+        self.history_directory = directory / "history"
+        self.history = HistoryWriter(self.history_directory, "testbed")
+        self.failpoint_directory = directory / "failpoints"
+        self.failpoint_directory.mkdir()
+        self._environment = _SINGLE_THREAD_ENVIRONMENT | {
+            FAILPOINT_DIRECTORY_VARIABLE: str(self.failpoint_directory)
+        }
+        self.node_environments: dict[int, dict[str, str]] = {}
+        self.network = Network() if options.is_sandboxed else None
+        self.has_disks = options.is_sandboxed and can_mount_disks()
+        self.disks: dict[Path, Disk] = {}  # by mount point
+        self.voters = list(range(options.node_count))
+        self.nodes = list(self.voters)  # the current members
+        self.cluster = LocalCluster(
+            directory / "cluster",
+            metadata=options.metadata,
+            nodes=[NodeSpec(host=self._add_host(f"node-{index}")) for index in self.voters],
+            config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
+            environment=lambda index: self._environment | self.node_environments.get(index, {}),
+            command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
+        )
+        for index in self.nodes:
+            self._mount_disk(self.cluster.get_data_directory(index))
+        self.plants = [self._create_plant(f"plant-{index}") for index in range(PLANT_COUNT)]
+        self._resources = contextlib.ExitStack()
+        self.connect_client()
+
+    def __enter__(self) -> Self:
+        with self._resources as stack:
+            stack.enter_context(self.cluster)
+            stack.callback(self.kill_plants)
+            audit.create_part_types(self.client)
+            self.start_plants()
+            self.expect_serving()
+            self._resources = stack.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._resources.close()
+
+    def _add_host(self, name: str) -> str:
+        return self.network.add_host(name) if self.network else "127.0.0.1"
+
+    def _get_command_prefix(self, name: str) -> list[str]:
+        return self.network.get_command_prefix(name) if self.network else []
+
+    def _mount_disk(self, mount_point: Path) -> None:
+        if self.has_disks:
+            self.disks[mount_point] = Disk(mount_point, self.directory / f"{len(self.disks)}.ext4")
+
+    def _create_plant(self, name: str) -> Plant:
+        directory = PlantDirectory(self.directory / "plants" / name)
+        self._add_host(name)
+        self._mount_disk(directory.disk_directory)
+        return Plant(directory, self._get_command_prefix(name))
+
+    # Clients
+
+    def create_client(self, indices: Iterable[int]) -> RecordingClient:
+        config = read_config_file(self.cluster.client_config_path, ClientConfig)
+        endpoints = tuple(self.cluster.endpoints[index] for index in indices)
+        return create_recording_client(
+            self.history, msgspec.structs.replace(config, endpoints=endpoints)
+        )
+
+    def connect_client(self) -> None:
+        """Replace `client` with one that knows the current members."""
+        self.client = self.create_client(self.nodes)
+        self._resources.callback(self.client.close)
+
+    def start_plants(self) -> None:
+        endpoints = [f"--endpoint={self.cluster.endpoints[index]}" for index in self.nodes]
+        paths = [self.cluster.client_config_path, self.history_directory]
+        for plant in self.plants:
+            seed_option = f"--seed={self.rng.getrandbits(31)}"
+            if not plant.is_running:
+                plant.start_process([*paths, seed_option, *endpoints], self._environment)
+
+    def kill_plants(self) -> None:
+        for plant in self.plants:
+            plant.kill_process()
+
+    # Nodes
+
+    def create_node(self, *, is_voting: bool) -> int:
+        """Configure a node that is not yet a member."""
+        host = self._add_host(f"node-{self.cluster.node_count}")
+        index = self.cluster.add_node_bundle(
+            NodeSpec(host=host, storage=is_voting, voting=is_voting)
+        )
+        self._mount_disk(self.cluster.get_data_directory(index))
+        return index
+
+    def get_disk(self, index: int) -> Disk:
+        return self.disks[self.cluster.get_data_directory(index)]
+
+    def choose_nodes(self, count: int) -> list[int]:
+        indices = self.rng.sample(self.voters, count)
+        logger.info("chose nodes %s", indices)
+        return indices
+
+    def choose_minority(self) -> list[int]:
+        max_count = (len(self.voters) - 1) // 2
+        return self.choose_nodes(self.rng.choice([1, max_count, max_count]))
+
+    def choose_majority(self) -> list[int]:
+        return self.choose_nodes(len(self.voters) // 2 + 1)
+
+    def list_other_nodes(self, indices: Sequence[int]) -> list[int]:
+        return [index for index in self.voters if index not in indices]
+
+    def kill_nodes(self, indices: Sequence[int]) -> None:
+        """Kill the nodes at the same instant."""
+        for index in indices:
+            self.cluster.pause_node(index)
+        for index in indices:
+            self.cluster.kill_node(index)
+
+    def start_nodes(self, indices: Iterable[int]) -> None:
+        for index in indices:
+            self.cluster.start_node(index)
+
+    def sleep_randomly(self, max_seconds: float) -> None:
+        time.sleep(self.rng.uniform(0, max_seconds))
+
+    # Expectations. Each raises PromiseError.
+
+    @contextlib.contextmanager
+    def allow_lost_quorum(self) -> Iterator[None]:
+        self.history.record_event(QuorumChange(has_quorum=False))
+        try:
+            yield
+        finally:
+            self.history.record_event(QuorumChange(has_quorum=True))
+
+    def expect_serving(self) -> None:
+        """Every running plant scores every part type, with its version floors in force."""
+        started_at = time.monotonic()
+        audit.wait_until_resolved(
+            "P5",
+            lambda: [
+                f"{plant.directory.name} cannot score part_type={part_type.name}"
+                for plant in self.plants
+                for part_type in PART_TYPES
+                if plant.is_running and plant.directory.read_progress(part_type.name) < started_at
+            ],
+        )
+        logger.info("serving after %.1f s", time.monotonic() - started_at)
+
+    def expect_publishing(self) -> None:
+        started_at = time.monotonic()
+        audit.publish_probes(self.client)
+        logger.info("published after %.1f s", time.monotonic() - started_at)
+        self.expect_serving()
+
+    def expect_no_acknowledgement(self, indices: Sequence[int]) -> None:
+        part_type = self.rng.choice(PART_TYPES)
+        vectors = [[self.rng.random()] * part_type.dimension]
+        with self.create_client(indices) as client, contextlib.suppress(UnavailableError):
+            receipt = client.submit_contribution(
+                part_type.name,
+                vectors,
+                station_id="minority",
+                sequence=self.rng.getrandbits(40),
+                timeout_seconds=2.0,
+            )
+            raise audit.PromiseError("P1", f"nodes {indices} returned {receipt} without a majority")
+
+    def _list_unrecovered(self) -> list[str]:
+        for index in self.nodes:
+            if not self.cluster.is_node_running(index):
+                raise audit.PromiseError("recovery", f"node-{index} exited by itself")
+        for plant in self.plants:
+            if not plant.is_running:
+                raise audit.PromiseError("recovery", f"{plant.directory.name} exited by itself")
+        try:
+            statuses = self.client.get_status(timeout_seconds=5.0).nodes
+        except UnavailableError as error:
+            return [f"there is no status: {error}"]
+        admitted_ids = {s.member.node_id for s in statuses if s.live and s.admitted}
+        return [f"node-{i} is not admitted" for i in self.nodes if f"node-{i}" not in admitted_ids]
+
+    def expect_recovery(self) -> None:
+        """All members are admitted again, and each can read the head from a quorum."""
+        started_at = time.monotonic()
+        for index in self.nodes:
+            with self.create_client([index]) as client:
+
+                def list_problems(client: RecordingClient = client) -> list[str]:
+                    try:
+                        client.get_manifest(PART_TYPES[0].name, timeout_seconds=2.0)
+                    except UnavailableError as error:
+                        return [*self._list_unrecovered(), f"no head: {error}"]
+                    return []
+
+                audit.wait_until_resolved("recovery", list_problems)
+        audit.wait_until_resolved("recovery", self._list_unrecovered)
+        logger.info("recovered after %.1f s", time.monotonic() - started_at)

@@ -9,12 +9,16 @@ from pathlib import Path
 from blake3 import blake3
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
+def sync_file(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_directory(directory: Path) -> None:
+    sync_file(directory)
 
 
 def create_directory(directory: Path) -> None:

@@ -7,6 +7,12 @@ from dataclasses import dataclass
 from typing import Protocol
 
 
+def get_key_range(key: str) -> tuple[bytes, bytes]:
+    """Return the half-open byte range that `key` names: a prefix if it ends in "/"."""
+    start = key.encode()
+    return start, start[:-1] + b"0" if key.endswith("/") else start + b"\0"
+
+
 @dataclass(frozen=True)
 class Record:
     value: bytes

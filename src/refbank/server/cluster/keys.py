@@ -14,6 +14,7 @@ DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each si
 REVOCATIONS = "catalog/revocations/"
 
 CREDENTIALS = "credentials/"
+PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
 
 TAILS = "tail/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit

@@ -1,0 +1,252 @@
+"""The life cycle of a storage node's disk.
+
+    check ──> record the boot on a majority ──> run etcd, verify its database ──> admitted
+      │ empty, old or corrupt                     │ corrupt, or proved stale by a late peer
+      └──> stale <────────────────────────────────┘
+             └──> repair blobs ──> replace the etcd member ──> new generation ──> check
+
+Each step may be repeated, so a crash at any point resumes from the progress file.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from aiohttp import web
+
+from refbank.errors import UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import Transport
+from refbank.server.admission.etcd_cluster import EtcdCluster
+from refbank.server.admission.etcd_member import EtcdMember
+from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME
+from refbank.server.admission.etcd_verification import DIGEST_PATH
+from refbank.server.admission.exchange import EXCHANGE_PATH, ProgressExchange
+from refbank.server.admission.membership import REPAIR_PATH, Membership
+from refbank.server.admission.progress import Progress, StaleDiskError
+from refbank.server.admission.state import StateFile
+from refbank.server.admission.stores import (
+    GetMembers,
+    create_ssl_context,
+    is_voter,
+    list_etcd_endpoints,
+)
+from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.cluster import keys
+from refbank.server.concurrency import run_periodically
+from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
+from refbank.storage.etcd_client import EtcdClient
+from refbank.storage.metadata import MetadataStore, TransactionResult
+
+PROGRESS_INTERVAL_SECONDS = 0.5
+_RECONCILIATION_INTERVAL_SECONDS = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+def _decode_epoch(result: TransactionResult) -> int:
+    return int(result.records[keys.EPOCH].value) if keys.EPOCH in result.records else 0
+
+
+class Admission:
+    def __init__(
+        self,
+        config: NodeConfig,
+        transport: Transport,
+        metadata: MetadataStore,
+        get_members: GetMembers,
+        repair_blobs: Callable[[], Awaitable[None]],
+    ) -> None:
+        """`repair_blobs` returns once this node holds every blob of its storage group."""
+        self._config, self._metadata = config, metadata
+        self._get_members, self._repair_blobs = get_members, repair_blobs
+        self._marker_path = config.data_directory / BOOTSTRAP_MARKER_NAME
+        has_etcd_data = (config.data_directory / ETCD_DIRECTORY_NAME).exists()
+        self._state_file = StateFile(
+            config.data_directory,
+            config.node_id,
+            has_marker=self._marker_path.exists() and not has_etcd_data,
+        )
+        self._exchange = ProgressExchange(config.member, transport, get_members, self._state_file)
+        self._is_checked = False
+        self._etcd_cluster: EtcdCluster | None = None
+        self._etcd_member: EtcdMember | None = None
+        self.routes = [
+            web.post(EXCHANGE_PATH, self._exchange.answer_exchange),
+            web.post(REPAIR_PATH, self._answer_repair),
+        ]
+        if config.metadata == "etcd":
+            client = EtcdClient(self._list_other_endpoints, create_ssl_context(config))
+            self._etcd_cluster = EtcdCluster(client)
+            if is_voter(config.member):
+                self._etcd_member = EtcdMember(
+                    config, transport, self._exchange, self._state_file, self._etcd_cluster
+                )
+                self.routes.append(web.post(DIGEST_PATH, self._etcd_member.answer_digest))
+        self._membership = Membership(
+            metadata, transport, self._exchange, get_members, self._etcd_cluster
+        )
+
+    @property
+    def can_score(self) -> bool:
+        """Whether the reachable peers were asked and the disk is not stale. Needs no quorum."""
+        return self._is_checked and self._exchange.staleness is None
+
+    @property
+    def is_admitted(self) -> bool:
+        """Whether the node votes and counts toward blob majorities."""
+        return self._exchange.is_admitted and self._exchange.staleness is None
+
+    async def add_member(self, member: Member) -> None:
+        await self._membership.add_member(member)
+
+    async def remove_member(self, node_id: str) -> None:
+        await self._membership.remove_member(node_id)
+
+    async def run(self) -> None:
+        """Run until cancelled, which stops etcd."""
+        try:
+            while True:
+                try:
+                    await run_until_first_ends(self._raise_when_stale(), self._participate())
+                except StaleDiskError as error:
+                    self._exchange.staleness = str(error)
+                self._set_admitted(False)
+                logger.warning("catching up before voting: %s", self._exchange.staleness)
+                await retry_until_available("catching up", self._catch_up)
+                self._exchange.staleness = None
+        finally:
+            self._set_admitted(False)
+            await self._exchange.close()
+            if self._etcd_cluster is not None:
+                await self._etcd_cluster.close()
+
+    def _list_other_endpoints(self) -> list[str]:
+        others = [m for m in self._get_members() if m.node_id != self._config.node_id]
+        return list_etcd_endpoints(self._config.node_id, others)
+
+    def _set_admitted(self, is_admitted: bool) -> None:
+        if is_admitted:
+            logger.info("the node is admitted")
+        self._exchange.is_admitted = is_admitted
+
+    async def _answer_repair(self, _: web.Request) -> web.Response:
+        await self._repair_blobs()
+        return web.Response()
+
+    async def _raise_when_stale(self) -> NoReturn:
+        signal = self._exchange.staleness_found
+        while self._exchange.staleness is None:
+            await signal.wait_after(signal.count, 3600.0)
+        raise StaleDiskError(self._exchange.staleness)
+
+    # A disk that nothing proves stale
+
+    async def _participate(self) -> NoReturn:
+        state = self._state_file.state
+        if state.progress is None and not state.may_bootstrap:
+            raise StaleDiskError("the data directory has no valid progress record")
+        await self._exchange.exchange_with_all()
+        if self._exchange.staleness is not None:
+            raise StaleDiskError(self._exchange.staleness)
+        self._is_checked = True
+        boot_id = secrets.token_hex(6)
+        await retry_until_available("recording the boot", lambda: self._record_boot(boot_id))
+        await self._exchange.wait_until_recorded(boot_id)
+        trigger_failpoint("admission-after-boot-record")
+        if self._config.metadata == "sqlite":
+            await retry_until_available("checking the metadata file", self._check_sqlite_revision)
+        loops = [
+            run_periodically(lambda: self._record_progress(boot_id), PROGRESS_INTERVAL_SECONDS)
+        ]
+        if self._etcd_member is None:
+            self._set_admitted(True)
+        else:
+            loops += [self._etcd_member.run_member(self._set_admitted), self._reconcile_members()]
+        await run_until_first_ends(*loops)
+        raise AssertionError("the loops never return")
+
+    async def _record_boot(self, boot_id: str) -> None:
+        state = self._state_file.state
+        origin = state.etcd_origin
+        if state.progress is None and self._etcd_member is not None:
+            origin = self._etcd_member.create_bootstrap_origin()
+        progress = (state.progress or Progress(generation=(0, 0))).advance_counter(boot_id)
+        await self._state_file.update_state(
+            progress=progress, may_bootstrap=False, etcd_origin=origin
+        )
+        self._marker_path.unlink(missing_ok=True)
+
+    async def _check_sqlite_revision(self) -> None:
+        """Refuse a deleted or restored metadata file, which would reissue version numbers."""
+        state, result = self._state_file.state, await self._metadata.transact(reads=[keys.EPOCH])
+        assert state.progress is not None
+        if _decode_epoch(result) > state.progress.epoch:
+            raise StaleDiskError("the metadata file was recovered after this node last ran")
+        if (_decode_epoch(result), result.revision) < (state.progress.epoch, state.sqlite_revision):
+            raise UnavailableError(
+                f"sqlite_file={self._config.sqlite_file} has revision={result.revision}, but this "
+                f"node has seen revision={state.sqlite_revision}; run `refbank cluster recover`"
+            )
+
+    async def _record_progress(self, boot_id: str) -> None:
+        state = self._state_file.state
+        assert state.progress is not None
+        wal_checksum, revision = None, state.sqlite_revision
+        if self._etcd_member is not None:
+            wal_checksum = await self._etcd_member.compute_wal_checksum()
+        elif self._config.metadata == "sqlite":
+            with contextlib.suppress(UnavailableError):
+                revision = max(revision, (await self._metadata.read_cached([])).revision)
+        await self._state_file.update_state(
+            progress=state.progress.advance_counter(boot_id),
+            peer_records=self._exchange.peer_records,
+            wal_checksum=wal_checksum,
+            sqlite_revision=revision,
+        )
+        self._exchange.start_exchanges()
+
+    async def _reconcile_members(self) -> None:
+        while True:
+            await asyncio.sleep(_RECONCILIATION_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._membership.remove_unlisted_etcd_members()
+
+    # A stale disk
+
+    async def _catch_up(self) -> None:
+        """Needs a quorum of the other nodes. Blobs come first, since they may take hours and
+        etcd's membership should be incomplete only briefly."""
+        # The peer that holds the evidence may be down after the next restart.
+        await self._state_file.update_state(progress=None, may_bootstrap=False)
+        self._marker_path.unlink(missing_ok=True)
+        trigger_failpoint("rejoin-after-verdict")
+        listed = self._membership.decode_members(
+            await self._metadata.transact(reads=[keys.MEMBERS])
+        )
+        if self._config.member not in listed:
+            raise UnavailableError(
+                f"the membership list has no entry equal to {self._config.member}; "
+                "run `refbank cluster add-node`"
+            )
+        await self._repair_blobs()
+        trigger_failpoint("rejoin-after-repair")
+        # The write gives this generation a higher revision than any earlier one of this node.
+        result = await self._metadata.transact(
+            puts={keys.PROBES + self._config.node_id: b""}, reads=[keys.EPOCH]
+        )
+        origin = await self._etcd_member.replace_member() if self._etcd_member else None
+        progress = Progress(generation=(_decode_epoch(result), result.revision))
+        await self._state_file.update_state(
+            progress=progress.advance_counter(secrets.token_hex(6)),
+            etcd_origin=origin,
+            wal_checksum=None,
+            sqlite_revision=0,
+        )
+        trigger_failpoint("rejoin-after-generation")

@@ -1,0 +1,211 @@
+"""Supervises this node's etcd member, and replaces it through the other members."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+from collections.abc import Callable
+from typing import NoReturn
+from urllib.parse import urlsplit
+
+import msgspec
+from aiohttp import web
+
+from refbank.errors import UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import Transport
+from refbank.server.admission.client_proxy import open_client_proxy
+from refbank.server.admission.etcd_cluster import EtcdCluster, RaftMember
+from refbank.server.admission.etcd_process import (
+    ETCD_DIRECTORY_NAME,
+    EtcdProcess,
+    find_etcd_program,
+    start_etcd,
+)
+from refbank.server.admission.etcd_verification import Probe, compute_digest, verify_database
+from refbank.server.admission.exchange import ProgressExchange
+from refbank.server.admission.progress import StaleDiskError
+from refbank.server.admission.state import EtcdOrigin, StateFile
+from refbank.server.admission.stores import is_voter
+from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.admission.wal import WalChecksum, WalReader, verify_wal
+from refbank.server.concurrency import log_failure
+from refbank.server.config import NodeConfig
+from refbank.storage.etcd_store import encode_transaction
+
+VERIFICATION_INTERVAL_SECONDS = 30.0
+# How long the member may fail while the others have a quorum, before it is replaced.
+MAX_FAILURE_SECONDS = 30.0
+_MAX_EXIT_COUNT = 3
+_MAX_LEARNER_SECONDS = 60.0
+_RESTART_DELAY_SECONDS = 0.3
+_DEFRAGMENT_TIMEOUT_SECONDS = 120.0
+
+logger = logging.getLogger(__name__)
+
+
+async def clear_space_alarms(etcd: EtcdProcess) -> None:
+    """Shrink the database and allow writes again after any member has exceeded its quota."""
+    alarms = (await etcd.post_request("maintenance/alarm", {"action": "GET"})).get("alarms", ())
+    if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
+        return
+    logger.warning("etcd exceeded its space quota; compacting and defragmenting")
+    revision = (await etcd.post_request("kv/txn", encode_transaction()))["header"]["revision"]
+    with contextlib.suppress(UnavailableError):  # Another node may have compacted already.
+        body = {"revision": revision, "physical": True}
+        await etcd.post_request("kv/compaction", body, _DEFRAGMENT_TIMEOUT_SECONDS)
+    await etcd.post_request("maintenance/defragment", {}, _DEFRAGMENT_TIMEOUT_SECONDS)
+    for alarm in alarms:
+        await etcd.post_request("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
+
+
+class EtcdMember:
+    def __init__(
+        self,
+        config: NodeConfig,
+        transport: Transport,
+        exchange: ProgressExchange,
+        state_file: StateFile,
+        other_members: EtcdCluster,
+    ) -> None:
+        find_etcd_program(config)
+        self._config, self._transport, self._exchange = config, transport, exchange
+        self._state_file, self._other_members = state_file, other_members
+        self.directory = config.data_directory / ETCD_DIRECTORY_NAME
+        assert config.member.etcd_peer_url is not None
+        self._peer_url = config.member.etcd_peer_url
+        self._etcd: EtcdProcess | None = None
+        self._wal_reader: WalReader | None = None
+        self._exit_count = 0  # since the database was last verified
+        self._failing_since: float | None = None
+        self._learner_seen_at: dict[str, float] = {}
+
+    def _list_other_voters(self) -> list[Member]:
+        return [peer for peer in self._exchange.list_peers() if is_voter(peer)]
+
+    # Joining
+
+    def create_bootstrap_origin(self) -> EtcdOrigin:
+        peer_urls = {m.node_id: str(m.etcd_peer_url) for m in self._config.members if is_voter(m)}
+        return EtcdOrigin(cluster_state="new", peer_urls=peer_urls)
+
+    async def _evict_learner(self, learner: RaftMember) -> None:
+        """etcd admits one learner at a time. Remove `learner` if its node is down or stuck."""
+        seen_at = self._learner_seen_at.setdefault(learner.member_id, time.monotonic())
+        if time.monotonic() - seen_at < _MAX_LEARNER_SECONDS:
+            for peer in self._list_other_voters():
+                is_owner = peer.etcd_peer_url == learner.peer_url
+                if is_owner and await self._exchange.exchange_with_peer(peer):
+                    raise UnavailableError(f"node {peer.node_id} is joining etcd first")
+        await self._other_members.remove_member(learner)
+
+    async def replace_member(self) -> EtcdOrigin:
+        """Remove the old member and its directory, and add a learner. Repeat after a failure."""
+        members = await self._other_members.list_members()
+        for member in members:
+            if member.is_learner and member.peer_url != self._peer_url:
+                await self._evict_learner(member)
+        for member in members:
+            if member.peer_url == self._peer_url:
+                await self._other_members.remove_member(member)
+        trigger_failpoint("rejoin-after-removal")
+        # Until here, the old directory may be the best copy left for disaster recovery.
+        if self.directory.exists():
+            await asyncio.to_thread(shutil.rmtree, self.directory)
+        members = await self._other_members.add_learner(self._peer_url)
+        trigger_failpoint("rejoin-after-learner")
+        own_name = self._config.node_id
+        peer_urls = {
+            own_name if m.peer_url == self._peer_url else m.member_id: m.peer_url for m in members
+        }
+        return EtcdOrigin(cluster_state="existing", peer_urls=peer_urls)
+
+    # Running
+
+    async def check_wal(self) -> None:
+        expected = self._state_file.state.wal_checksum
+        if expected and not await asyncio.to_thread(verify_wal, self.directory, expected):
+            raise StaleDiskError(f"etcd's log file {expected.file_name} is absent, old or corrupt")
+
+    async def compute_wal_checksum(self) -> WalChecksum | None:
+        """Return the checksum to record. It advances only while a verified member runs."""
+        reader = self._wal_reader
+        checksum = await asyncio.to_thread(reader.compute_checksum) if reader else None
+        return checksum or self._state_file.state.wal_checksum
+
+    async def answer_digest(self, request: web.Request) -> web.Response:
+        probe = msgspec.json.decode(await request.read(), type=Probe)
+        if self._etcd is None:
+            raise UnavailableError(f"etcd is not running on node {self._config.node_id}")
+        return web.Response(body=msgspec.json.encode(await compute_digest(self._etcd, probe)))
+
+    async def run_member(self, set_admitted: Callable[[bool], None]) -> NoReturn:
+        """Keep etcd running. Raises StaleDiskError if the member must be replaced."""
+        self._exit_count = 0
+        while True:
+            await self.check_wal()
+            state = self._state_file.state
+            assert state.etcd_origin is not None and state.progress is not None
+            try:
+                async with start_etcd(
+                    self._config, self.directory, state.etcd_origin, state.progress.epoch
+                ) as self._etcd:
+                    self._exit_count += await run_until_first_ends(
+                        self._etcd.wait_for_exit(), self._serve_clients(self._etcd, set_admitted)
+                    )
+            except OSError as error:
+                log_failure("running etcd", error)
+            finally:
+                self._etcd = self._wal_reader = None
+                set_admitted(False)
+            if self._exit_count >= _MAX_EXIT_COUNT:
+                # Without a quorum of the others it cannot be replaced, so it keeps trying.
+                with contextlib.suppress(UnavailableError):
+                    await self._other_members.list_members()
+                    raise StaleDiskError(f"etcd exited {self._exit_count} times in a row")
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _serve_clients(
+        self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]
+    ) -> NoReturn:
+        self._failing_since = None
+        await retry_until_available("verifying etcd", lambda: self._verify_member(etcd))
+        self._wal_reader = WalReader(self.directory)
+        port = urlsplit(self._config.member.etcd_client_url).port
+        assert port is not None
+        async with open_client_proxy(self._config.listen_host, port, etcd.client_port):
+            set_admitted(True)
+            while True:
+                await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
+                await retry_until_available("verifying etcd", lambda: self._verify_member(etcd))
+
+    async def _verify_member(self, etcd: EtcdProcess) -> None:
+        try:
+            await clear_space_alarms(etcd)
+            await verify_database(
+                etcd, self._transport, self._config.node_id, self._list_other_voters()
+            )
+        except UnavailableError:
+            await self._diagnose_failure()
+            raise
+        self._exit_count, self._failing_since = 0, None
+
+    async def _diagnose_failure(self) -> None:
+        """Promote this member if it is a learner; give it up if only it keeps failing."""
+        failing_since, self._failing_since = self._failing_since or time.monotonic(), None
+        members = await self._other_members.list_members()
+        self._failing_since = failing_since
+        own = next((member for member in members if member.peer_url == self._peer_url), None)
+        if own is None:
+            raise StaleDiskError("etcd's membership list has no entry for this node")
+        if time.monotonic() - failing_since > MAX_FAILURE_SECONDS:
+            raise StaleDiskError(
+                f"etcd failed for {MAX_FAILURE_SECONDS} s while the other members had a quorum"
+            )
+        if own.is_learner:
+            await self._other_members.promote_learner(own)
+            trigger_failpoint("rejoin-after-promotion")

@@ -1,0 +1,40 @@
+"""Control flow that the admission steps share."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
+
+from refbank.errors import UnavailableError
+from refbank.server.concurrency import log_failure
+
+T = TypeVar("T")
+
+_MIN_RETRY_DELAY_SECONDS, _MAX_RETRY_DELAY_SECONDS = 0.1, 0.5
+
+
+async def retry_until_available(activity: str, step: Callable[[], Awaitable[T]]) -> T:
+    """Repeat `step` while it fails with an operating error, such as no quorum or a full disk."""
+    delay_seconds, last_message = _MIN_RETRY_DELAY_SECONDS, None
+    while True:
+        try:
+            return await step()
+        except (UnavailableError, OSError) as error:
+            if str(error) != last_message:
+                log_failure(activity, error)
+            last_message = str(error)
+        await asyncio.sleep(delay_seconds)
+        delay_seconds = min(1.2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
+
+
+async def run_until_first_ends(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Return or raise like the first coroutine that ends, once the others have been cancelled."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,70 @@
+"""Checksums the durable prefix of etcd's newest write-ahead log file.
+
+etcd verifies each record's CRC, but treats a damaged length field or a shortened file as an
+interrupted write: it discards the rest of the log, and then votes without those entries.
+"""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+_FRAME_HEADER_BYTES = 8
+
+
+class WalChecksum(msgspec.Struct, frozen=True, kw_only=True):
+    file_name: str
+    byte_count: int
+    digest: str
+
+
+def list_wal_files(etcd_directory: Path) -> list[Path]:
+    """Return the log files, oldest first."""
+    return sorted(etcd_directory.glob("member/wal/*.wal"))
+
+
+def _find_complete_end(descriptor: int, offset: int) -> int:
+    """Return the offset of the last frame from `offset` on, which may be partly written."""
+    last_offset = offset
+    while header := int.from_bytes(os.pread(descriptor, _FRAME_HEADER_BYTES, offset), "little"):
+        last_offset = offset
+        record_bytes, padding_bytes = header & (2**56 - 1), header >> 56 & 7
+        offset += _FRAME_HEADER_BYTES + record_bytes + padding_bytes
+    return last_offset
+
+
+class WalReader:
+    """Follows the log of a running etcd, and reads each byte once."""
+
+    def __init__(self, etcd_directory: Path) -> None:
+        self._directory = etcd_directory
+        self._file_name, self._byte_count, self._hasher = "", 0, blake3()
+
+    def compute_checksum(self) -> WalChecksum | None:
+        if not (paths := list_wal_files(self._directory)):
+            return None
+        if paths[-1].name != self._file_name:
+            self._file_name, self._byte_count, self._hasher = paths[-1].name, 0, blake3()
+        with paths[-1].open("rb") as file:
+            end = _find_complete_end(file.fileno(), self._byte_count)
+            if end > self._byte_count:
+                os.fsync(file.fileno())
+                file.seek(self._byte_count)
+                self._hasher.update(file.read(end - self._byte_count))
+                self._byte_count = end
+        return WalChecksum(
+            file_name=self._file_name, byte_count=self._byte_count, digest=self._hasher.hexdigest()
+        )
+
+
+def verify_wal(etcd_directory: Path, expected: WalChecksum) -> bool:
+    """Return whether the log still has the bytes of `expected`, or has moved to later files."""
+    paths = list_wal_files(etcd_directory)
+    for path in paths:
+        if path.name == expected.file_name:
+            with path.open("rb") as file:
+                return blake3(file.read(expected.byte_count)).hexdigest() == expected.digest
+    return bool(paths) and paths[0].name > expected.file_name

@@ -1,0 +1,137 @@
+"""Calls to etcd's JSON gateway, with short timeouts and failover between members."""
+
+from __future__ import annotations
+
+import asyncio
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from refbank.errors import UnavailableError
+
+T = TypeVar("T")
+Json = dict[str, Any]
+
+REQUEST_TIMEOUT_SECONDS = 4.0
+_CONNECT_TIMEOUT_SECONDS = 1.0
+_HEDGE_DELAY_SECONDS = 0.7
+_ELECTION_WAIT_SECONDS = 2.5
+_RETRY_DELAY_SECONDS = 0.2
+_DEMOTION_SECONDS = 10.0
+# etcd returns these errors before it proposes the request to the Raft log.
+_REJECTION_MESSAGES = ("no leader", "not supported for learner", "too many requests")
+
+
+class RequestRejectedError(UnavailableError):
+    """The request certainly had no effect, so it may be sent to another member."""
+
+
+class EtcdClient:
+    def __init__(
+        self, get_endpoints: Callable[[], Sequence[str]], ssl_context: ssl.SSLContext
+    ) -> None:
+        """`get_endpoints` returns client URLs in order of preference."""
+        self._get_endpoints, self._ssl_context = get_endpoints, ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._demoted_until: dict[str, float] = {}
+
+    async def post_request(
+        self, endpoint: str, path: str, body: Json, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> Json:
+        """Send one request to one member, which refuses it at once if it has no leader."""
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context, keepalive_timeout=60),
+                headers={"Grpc-Metadata-hasleader": "true"},
+                timeout=aiohttp.ClientTimeout(total=None, connect=_CONNECT_TIMEOUT_SECONDS),
+            )
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(
+                    f"{endpoint}/v3/{path}", data=msgspec.json.encode(body)
+                ) as response,
+            ):
+                content = await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise RequestRejectedError(f"etcd at {endpoint} is unreachable: {error}") from error
+        except (aiohttp.ClientError, OSError) as error:
+            cause = str(error) or type(error).__name__
+            raise UnavailableError(f"etcd at {endpoint} did not answer: {cause}") from error
+        if response.status == 200:
+            return msgspec.json.decode(content, type=Json)
+        message = content.decode(errors="replace")
+        is_rejected = any(rejection in message for rejection in _REJECTION_MESSAGES)
+        error_type = RequestRejectedError if is_rejected else UnavailableError
+        raise error_type(f"etcd at {endpoint} refused {path}: {message:.300}")
+
+    async def call_any_member(
+        self, call: Callable[[str], Awaitable[T]], *, is_idempotent: bool
+    ) -> T:
+        """Return `call(endpoint)` of the first member that succeeds, waiting for an election.
+
+        An idempotent call is hedged. Any other is repeated only after RequestRejectedError.
+        """
+        started_at = time.monotonic()
+        while True:
+            try:
+                async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS + _CONNECT_TIMEOUT_SECONDS):
+                    return await self._call_each_member(call, is_idempotent)
+            except TimeoutError:
+                raise UnavailableError("no quorum: no etcd member answered in time") from None
+            except RequestRejectedError as error:
+                if time.monotonic() - started_at > _ELECTION_WAIT_SECONDS:
+                    raise UnavailableError(f"no quorum: {error}") from error
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _call_member(self, call: Callable[[str], Awaitable[T]], endpoint: str) -> T:
+        """Call `endpoint`; demote it unless it succeeds or quickly rejects the request."""
+        started_at = time.monotonic()
+        try:
+            return await call(endpoint)
+        except (UnavailableError, asyncio.CancelledError) as error:
+            is_fast = time.monotonic() - started_at < _HEDGE_DELAY_SECONDS
+            if not (is_fast and isinstance(error, RequestRejectedError | asyncio.CancelledError)):
+                self._demoted_until[endpoint] = time.monotonic() + _DEMOTION_SECONDS
+            raise
+
+    async def _call_each_member(
+        self, call: Callable[[str], Awaitable[T]], is_idempotent: bool
+    ) -> T:
+        now = time.monotonic()
+        remaining = sorted(
+            self._get_endpoints(), key=lambda url: max(self._demoted_until.get(url, now), now)
+        )
+        running: set[asyncio.Task[T]] = set()
+        errors: list[str] = []
+        try:
+            while remaining or running:
+                if remaining:
+                    running.add(asyncio.create_task(self._call_member(call, remaining.pop(0))))
+                done, _ = await asyncio.wait(
+                    running,
+                    timeout=_HEDGE_DELAY_SECONDS if is_idempotent else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for task in done:
+                    running.remove(task)
+                    try:
+                        return task.result()
+                    except UnavailableError as error:
+                        if not is_idempotent and not isinstance(error, RequestRejectedError):
+                            raise
+                        errors.append(str(error))
+        finally:
+            for task in running:
+                task.cancel()
+            await asyncio.gather(*running, return_exceptions=True)
+        raise RequestRejectedError(errors[0] if errors else "no other member has an etcd URL")
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None

@@ -1,0 +1,155 @@
+"""The metadata store of a single-host cluster: one SQLite file that all nodes open."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import sqlite3
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from refbank.errors import UnavailableError
+from refbank.files import create_directory, sync_directory, sync_file
+from refbank.protocol.manifests import check_format_version
+from refbank.storage.metadata import Record, TransactionResult, get_key_range
+
+SQLITE_FORMAT_VERSION = 1
+_TIMEOUT_SECONDS = 3.0
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS records (
+    key BLOB PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS store (id INTEGER PRIMARY KEY, revision INTEGER NOT NULL);
+INSERT OR IGNORE INTO store VALUES (0, 1);
+PRAGMA user_version = {SQLITE_FORMAT_VERSION};
+COMMIT;
+"""
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    create_directory(path.parent)
+    if not path.exists():
+        os.close(os.open(path, os.O_CREAT, 0o600))
+    database = sqlite3.connect(path, timeout=_TIMEOUT_SECONDS, isolation_level=None)
+    try:
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = NORMAL")
+        if database.execute("PRAGMA user_version").fetchone()[0] == 0:
+            database.executescript(_SCHEMA)
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        check_format_version(version, SQLITE_FORMAT_VERSION, str(path))
+        sync_directory(path.parent)
+    except BaseException:
+        database.close()
+        raise
+    return database
+
+
+def _read_records(database: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Record]:
+    query = "SELECT key, value, revision FROM records WHERE key >= ? AND key < ? ORDER BY key"
+    return {
+        found_key.decode(): Record(value, revision)
+        for key in keys
+        for found_key, value, revision in database.execute(query, get_key_range(key))
+    }
+
+
+def _check_condition(database: sqlite3.Connection, key: str, expected: int | bytes) -> bool:
+    record = _read_records(database, [key]).get(key)
+    if isinstance(expected, bytes):
+        return record is not None and record.value == expected
+    return (record.revision if record else 0) == expected
+
+
+class _Connection:
+    """A lazily opened connection with its own thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._database: sqlite3.Connection | None = None
+        self._durable_revision = 0
+        self.executor = ThreadPoolExecutor(1, "sqlite")
+
+    @contextmanager
+    def _open_transaction(self, is_write: bool) -> Iterator[sqlite3.Connection]:
+        try:
+            self._database = self._database or _open_database(self._path)
+            with self._database:
+                self._database.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
+                yield self._database
+        except sqlite3.DatabaseError as error:
+            raise UnavailableError(f"the metadata file {self._path} failed: {error}") from error
+
+    def run_transaction(
+        self,
+        deadline: float,
+        conditions: Mapping[str, int | bytes],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+        reads: Sequence[str],
+    ) -> TransactionResult:
+        if time.monotonic() > deadline:
+            raise UnavailableError(f"the metadata file {self._path} is locked or slow")
+        is_write = bool(puts or deletes)
+        with self._open_transaction(is_write) as database:
+            (revision,) = database.execute("SELECT revision FROM store").fetchone()
+            succeeded = all(_check_condition(database, *item) for item in conditions.items())
+            if succeeded and is_write:
+                revision += 1
+                database.execute("UPDATE store SET revision = ?", (revision,))
+                database.executemany(
+                    "DELETE FROM records WHERE key >= ? AND key < ?", map(get_key_range, deletes)
+                )
+                database.executemany(
+                    "INSERT OR REPLACE INTO records VALUES (?, ?, ?)",
+                    [(key.encode(), value, revision) for key, value in puts.items()],
+                )
+            records = _read_records(database, reads)
+        # The fsync follows the commit because a process that is paused while it holds the write
+        # lock blocks all others. Readers therefore also sync before they return a new revision.
+        if revision > self._durable_revision:
+            sync_file(Path(f"{self._path.resolve()}-wal"))
+            self._durable_revision = revision
+        return TransactionResult(succeeded, revision, records)
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+
+
+class SqliteStore:
+    """Implements `MetadataStore`. Reads never wait for a writer."""
+
+    def __init__(self, path: Path) -> None:
+        self._reader, self._writer = _Connection(path), _Connection(path)
+
+    async def transact(
+        self,
+        *,
+        conditions: Mapping[str, int | bytes] | None = None,
+        puts: Mapping[str, bytes] | None = None,
+        deletes: Sequence[str] = (),
+        reads: Sequence[str] = (),
+    ) -> TransactionResult:
+        connection = self._writer if puts or deletes else self._reader
+        deadline = time.monotonic() + _TIMEOUT_SECONDS
+        run = functools.partial(
+            connection.run_transaction, deadline, conditions or {}, puts or {}, deletes, reads
+        )
+        try:
+            return await asyncio.get_running_loop().run_in_executor(connection.executor, run)
+        except OSError as error:
+            raise UnavailableError(f"the metadata file failed: {error}") from error
+
+    async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
+        return await self.transact(reads=keys)
+
+    async def close(self) -> None:
+        for connection in (self._reader, self._writer):
+            await asyncio.wrap_future(connection.executor.submit(connection.close))
+            connection.executor.shutdown()

@@ -81,7 +81,7 @@ class EtcdMember:
         self._etcd: EtcdProcess | None = None
         self._wal_reader: WalReader | None = None
         self._exit_count = 0  # since the database was last verified
-        self._failing_since: float | None = None
+        self._is_verified = False
         self._learner_seen_at: dict[str, float] = {}
 
     def _list_other_voters(self) -> list[Member]:
@@ -103,15 +103,18 @@ class EtcdMember:
                     raise UnavailableError(f"node {peer.node_id} is joining etcd first")
         await self._other_members.remove_member(learner)
 
+    async def _remove_own_member(self, members: list[RaftMember]) -> None:
+        for member in members:
+            if member.peer_url == self._peer_url:
+                await self._other_members.remove_member(member)
+
     async def replace_member(self) -> EtcdOrigin:
         """Remove the old member and its directory, and add a learner. Repeat after a failure."""
         members = await self._other_members.list_members()
         for member in members:
             if member.is_learner and member.peer_url != self._peer_url:
                 await self._evict_learner(member)
-        for member in members:
-            if member.peer_url == self._peer_url:
-                await self._other_members.remove_member(member)
+        await self._remove_own_member(members)
         trigger_failpoint("rejoin-after-removal")
         # Until here, the old directory may be the best copy left for disaster recovery.
         if self.directory.exists():
@@ -126,7 +129,7 @@ class EtcdMember:
 
     # Running
 
-    async def check_wal(self) -> None:
+    async def _check_wal(self) -> None:
         expected = self._state_file.state.wal_checksum
         if expected and not await asyncio.to_thread(verify_wal, self.directory, expected):
             raise StaleDiskError(f"etcd's log file {expected.file_name} is absent, old or corrupt")
@@ -147,33 +150,75 @@ class EtcdMember:
         """Keep etcd running. Raises StaleDiskError if the member must be replaced."""
         self._exit_count = 0
         while True:
-            await self.check_wal()
-            state = self._state_file.state
-            assert state.etcd_origin is not None and state.progress is not None
             try:
-                async with start_etcd(
-                    self._config, self.directory, state.etcd_origin, state.progress.epoch
-                ) as self._etcd:
-                    self._exit_count += await run_until_first_ends(
-                        self._etcd.wait_for_exit(), self._serve_clients(self._etcd, set_admitted)
-                    )
-            except OSError as error:
-                log_failure("running etcd", error)
+                await self._check_wal()
+                suspicion = await self._run_process(set_admitted)
+                if suspicion is not None:
+                    # A suspicion may be wrong, or shared by all members. Removal proves that the
+                    # others have a quorum without this one; otherwise etcd starts again.
+                    await self._remove_own_member(await self._other_members.list_members())
+                    raise StaleDiskError(suspicion)
+            except (UnavailableError, OSError) as error:
+                log_failure("supervising etcd", error)
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _run_process(self, set_admitted: Callable[[bool], None]) -> str | None:
+        """Run etcd once. Return a description if it failed in a way that suggests bad data."""
+        state = self._state_file.state
+        assert state.etcd_origin is not None and state.progress is not None
+        async with start_etcd(
+            self._config, self.directory, state.etcd_origin, state.progress.epoch
+        ) as etcd:
+            self._etcd, self._is_verified = etcd, False
+            try:
+                return await run_until_first_ends(
+                    self._watch_exit(etcd),
+                    self._watch_responsiveness(etcd),
+                    self._serve_clients(etcd, set_admitted),
+                )
+            except asyncio.CancelledError:
+                if self._exchange.staleness is None:
+                    await etcd.stop_gracefully()
+                raise
             finally:
                 self._etcd = self._wal_reader = None
                 set_admitted(False)
-            if self._exit_count >= _MAX_EXIT_COUNT:
-                # Without a quorum of the others it cannot be replaced, so it keeps trying.
-                with contextlib.suppress(UnavailableError):
-                    await self._other_members.list_members()
-                    raise StaleDiskError(f"etcd exited {self._exit_count} times in a row")
-            await asyncio.sleep(_RESTART_DELAY_SECONDS)
+
+    async def _watch_exit(self, etcd: EtcdProcess) -> str | None:
+        may_be_corrupt = await etcd.wait_for_exit()
+        self._exit_count = self._exit_count + 1 if may_be_corrupt else 0
+        if self._exit_count < _MAX_EXIT_COUNT:
+            return None
+        return f"etcd exited {self._exit_count} times in a row"
+
+    async def _watch_responsiveness(self, etcd: EtcdProcess) -> str:
+        """Promote this member if it is a learner. Return once it alone keeps failing."""
+        responsive_at = time.monotonic()
+        while time.monotonic() - responsive_at < MAX_FAILURE_SECONDS:
+            if self._is_verified or not await self._is_failing_alone(etcd):
+                responsive_at = time.monotonic()
+            await asyncio.sleep(1.0 if self._is_verified else _RESTART_DELAY_SECONDS)
+        return f"etcd failed for {MAX_FAILURE_SECONDS} s while the other members had a quorum"
+
+    async def _is_failing_alone(self, etcd: EtcdProcess) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await etcd.post_request("kv/txn", encode_transaction())
+            return False
+        with contextlib.suppress(UnavailableError):
+            members = await self._other_members.list_members()
+            own = next((member for member in members if member.peer_url == self._peer_url), None)
+            if own is None:
+                raise StaleDiskError("etcd's membership list has no entry for this node")
+            if not own.is_learner:
+                return True
+            await self._other_members.promote_learner(own)
+            trigger_failpoint("rejoin-after-promotion")
+        return False
 
     async def _serve_clients(
         self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]
     ) -> NoReturn:
-        self._failing_since = None
-        await retry_until_available("verifying etcd", lambda: self._verify_member(etcd))
+        await self._wait_until_verified(etcd)
         self._wal_reader = WalReader(self.directory)
         port = urlsplit(self._config.member.etcd_client_url).port
         assert port is not None
@@ -181,31 +226,15 @@ class EtcdMember:
             set_admitted(True)
             while True:
                 await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
-                await retry_until_available("verifying etcd", lambda: self._verify_member(etcd))
+                await self._wait_until_verified(etcd)
 
-    async def _verify_member(self, etcd: EtcdProcess) -> None:
-        try:
+    async def _wait_until_verified(self, etcd: EtcdProcess) -> None:
+        async def verify_member() -> None:
             await clear_space_alarms(etcd)
             await verify_database(
                 etcd, self._transport, self._config.node_id, self._list_other_voters()
             )
-        except UnavailableError:
-            await self._diagnose_failure()
-            raise
-        self._exit_count, self._failing_since = 0, None
 
-    async def _diagnose_failure(self) -> None:
-        """Promote this member if it is a learner; give it up if only it keeps failing."""
-        failing_since, self._failing_since = self._failing_since or time.monotonic(), None
-        members = await self._other_members.list_members()
-        self._failing_since = failing_since
-        own = next((member for member in members if member.peer_url == self._peer_url), None)
-        if own is None:
-            raise StaleDiskError("etcd's membership list has no entry for this node")
-        if time.monotonic() - failing_since > MAX_FAILURE_SECONDS:
-            raise StaleDiskError(
-                f"etcd failed for {MAX_FAILURE_SECONDS} s while the other members had a quorum"
-            )
-        if own.is_learner:
-            await self._other_members.promote_learner(own)
-            trigger_failpoint("rejoin-after-promotion")
+        self._is_verified = False
+        await retry_until_available("verifying etcd", verify_member)
+        self._is_verified, self._exit_count = True, 0

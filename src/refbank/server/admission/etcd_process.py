@@ -25,7 +25,7 @@ from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, EtcdClient, Jso
 
 ETCD_DIRECTORY_NAME = "etcd"
 LOOPBACK_HOST = "127.0.0.1"
-_STOP_TIMEOUT_SECONDS = 2.0
+_STOP_TIMEOUT_SECONDS = 1.0
 _MAX_LOGGED_LINE_COUNT = 40
 # An exit with one of these messages says nothing about etcd's data.
 _ENVIRONMENT_ERRORS = (
@@ -98,10 +98,8 @@ class EtcdProcess:
         self._process, self.client_port = process, client_port
         self._output: collections.deque[str] = collections.deque(maxlen=_MAX_LOGGED_LINE_COUNT)
         self._has_environment_error = False
-        context = create_ssl_context(config)
-        context.check_hostname = False  # The certificate names the node's host, not loopback.
         self._url = f"https://{LOOPBACK_HOST}:{client_port}"
-        self._client = EtcdClient(lambda: [self._url], context)
+        self._client = EtcdClient(lambda: [self._url], create_ssl_context(config))
 
     async def post_request(
         self, path: str, body: Json, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
@@ -121,12 +119,13 @@ class EtcdProcess:
         logger.warning("etcd exited with status=%d", status, extra={"fields": fields})
         return status not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_environment_error
 
-    async def stop(self, *, is_graceful: bool) -> None:
-        """A graceful stop transfers leadership first."""
+    async def stop_gracefully(self) -> None:
+        """Give a leader time to transfer its leadership, which avoids an election."""
         with contextlib.suppress(ProcessLookupError, TimeoutError):
-            if is_graceful:
-                self._process.terminate()
-                await asyncio.wait_for(self._process.wait(), _STOP_TIMEOUT_SECONDS)
+            self._process.terminate()
+            await asyncio.wait_for(self._process.wait(), _STOP_TIMEOUT_SECONDS)
+
+    async def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
         await self._process.communicate()
@@ -165,4 +164,4 @@ async def start_etcd(
     try:
         yield etcd
     finally:
-        await etcd.stop(is_graceful=False)
+        await etcd.kill()

@@ -74,7 +74,7 @@ class Synchronizer:
                 started_at - limits.retention_seconds, limits.max_retained_bytes
             )
             invalidate_covers(database, reference_set, bank, head)
-            if head is not None and has_budget:
+            if head is not None and head.row_count > 0 and has_budget:
                 score_uncovered(database, reference_set, bank, head, array_ids)
         # An overloaded cluster would only get more work from an unfiltered summary.
         if has_budget and not isinstance(self.last_error, OverloadedError):

@@ -31,7 +31,8 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_
 
 
 def _run_in_sandbox(directory: Path, options: RunOptions, fault_names: list[str]) -> Report:
-    command = [sys.executable, "-m", __package__, "run", directory, msgspec.json.encode(options)]
+    command = [sys.executable, "-m", "refbank.testing.faults", "run", str(directory)]
+    command.append(msgspec.json.encode(options).decode())
     result = subprocess.run(
         [*get_sandbox_prefix(), *command, *fault_names], stderr=subprocess.PIPE, text=True
     )

@@ -119,7 +119,7 @@ class SummaryLoad:
                 self._client.record_snapshot(receipt.part_type, version)
 
     def read_head(self, rng: np.random.Generator) -> None:
-        client = self._node_clients[rng.integers(len(self._node_clients))]
+        client = self._node_clients[int(rng.integers(len(self._node_clients)))]
         part_type = PART_TYPES[rng.integers(len(PART_TYPES))]
         client.get_manifest(part_type.name, timeout_seconds=1.0)
 
@@ -141,7 +141,7 @@ class SummaryLoad:
 
     def score_through_one_node(self, rng: np.random.Generator) -> None:
         """Score on the newest or an older version, with a client that knows a single endpoint."""
-        client = self._node_clients[rng.integers(len(self._node_clients))]
+        client = self._node_clients[int(rng.integers(len(self._node_clients)))]
         part_type = PART_TYPES[rng.integers(len(PART_TYPES))]
         floor, version = self._client.get_floor(part_type.name), None
         if floor is not None and rng.random() < 0.25:

@@ -55,10 +55,10 @@ class Plant:
         return self.process is not None and self.process.poll() is None
 
     def start_process(self, arguments: Sequence[str | Path], environment: dict[str, str]) -> None:
-        command = [sys.executable, "-m", "refbank.testing.faults", "plant", self.directory.path]
+        command = [sys.executable, "-m", "refbank.testing.faults", "plant"]
         with (self.directory.path / "plant.log").open("ab") as log_file:
             self.process = subprocess.Popen(
-                [*self._command_prefix, *command, *arguments],
+                [*self._command_prefix, *command, self.directory.path, *arguments],
                 stdout=log_file,
                 stderr=log_file,
                 env=os.environ | environment,

@@ -1,0 +1,54 @@
+import msgspec
+import pytest
+
+from refbank.banks.verify import verify_version
+from refbank.protocol.ledger import Retraction
+from refbank.protocol.manifests import decode_manifest, encode_manifest
+
+
+def list_failures(publisher, **changes):
+    encoded = encode_manifest(msgspec.structs.replace(publisher.head, **changes))
+    report = verify_version(publisher.store, decode_manifest(encoded), 1)
+    assert report.passed == all(check.passed for check in report.checks)
+    return [check.name for check in report.checks if not check.passed]
+
+
+@pytest.fixture
+def first(publisher):
+    manifest = publisher.publish_random_rows(200)
+    publisher.publish_random_rows(100, 100)
+    return manifest
+
+
+def test_each_false_claim_fails_its_check(publisher, first):
+    head = publisher.head
+    assert list_failures(publisher) == []
+    assert list_failures(publisher, version=1) == ["digest chain"]
+    assert list_failures(publisher, contribution_count=2) == ["ledger"]
+    assert list_failures(publisher, rows_digest=first.rows_digest) == ["rows"]
+    assert list_failures(publisher, shards=first.shards, router=first.router) == ["shards"]
+    assert list_failures(publisher, shards=head.shards[::-1]) == ["shards"]
+    assert list_failures(publisher, coverage_radius=head.coverage_radius * 0.9999) == [
+        "coverage radius"
+    ]
+    assert list_failures(publisher, separation=head.separation * 1.0001) == ["separation"]
+    assert list_failures(publisher, capacity=101) == ["certificate"]
+
+
+def test_a_false_ledger_fails(publisher, first):
+    chunk = publisher.store.read_ledger_chunk(publisher.head)
+
+    def list_ledger_failures(**changes):
+        encoded = msgspec.json.encode(msgspec.structs.replace(chunk, **changes))
+        return list_failures(publisher, ledger=publisher.store.blobs.write([encoded]))
+
+    repeated = msgspec.structs.replace(chunk.entries[0], first_vector_id=300)
+    assert list_ledger_failures(entries=(chunk.entries[0], repeated)) == ["ledger"]
+    retraction = Retraction(contribution_id="c0", retracted_by="a", reason="b", retracted_at=0)
+    assert list_ledger_failures(retractions=(retraction,)) == ["rows"]
+
+
+def test_progress_reaches_its_total(publisher, first):
+    reports = []
+    verify_version(publisher.store, publisher.head, 1, lambda *counts: reports.append(counts))
+    assert reports == sorted(reports) and reports[-1] == (500, 500)

@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 
 import uvloop
 from aiohttp import web
+from threadpoolctl import threadpool_limits
 
 from refbank.errors import InvalidInputError
 from refbank.files import create_directory
@@ -34,6 +35,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 def _configure_process() -> None:
     os.umask(0o077)
+    threadpool_limits(1)  # Idle BLAS threads spin, and the node has its own threads.
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))

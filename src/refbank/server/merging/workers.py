@@ -70,6 +70,8 @@ class WorkerPool:
             *("-m", "refbank.server.merging.worker_main", str(os.getpid())),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
+            # Merges run their own threads; BLAS threads would only spin beside them.
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
         )
         return _Worker(process)
 

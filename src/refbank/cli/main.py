@@ -24,6 +24,7 @@ COMMANDS = {
     "verify": ("verify:verify_bank", "Recompute a version's digest, ledger and certificate."),
     "contributions": ("contributions:application", "List, trace and retract contributions."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
+    "simulate": ("simulate:run_simulate_command", "Drive a cluster with a synthetic fleet."),
 }
 
 

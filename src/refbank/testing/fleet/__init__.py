@@ -1,0 +1,1 @@
+"""An open-loop fleet of simulated stations that drives a running cluster."""

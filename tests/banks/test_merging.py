@@ -131,7 +131,7 @@ def test_retraction_removes_the_outlier_and_everything_can_be_retracted(publishe
 def test_residual_radius_bounds_withheld_patches_also_after_a_retraction(publisher):
     partial = publisher.publish_version([publisher.create_contribution(50, residual_radius=0.5)])
     assert (partial.residual_radius, partial.raw_patch_factor) == (0.5, None)
-    outlier = publisher.create_contribution(np.full((1, 8), 50.0), residual_radius=0.25)
+    outlier = publisher.create_contribution(np.full((1, 8), 50.0), "s1", residual_radius=0.25)
     full = publisher.publish_version([publisher.create_contribution(200), outlier])
     assert full.raw_patch_factor == pytest.approx(
         2 * (full.coverage_radius + 0.5) / full.separation
@@ -141,6 +141,12 @@ def test_residual_radius_bounds_withheld_patches_also_after_a_retraction(publish
     withheld = np.full((1, 8), 50.0) + 0.5 / np.sqrt(8)
     distance = compute_distance_matrix(withheld, publisher.get_all_vectors()[:-1]).min()
     assert distance <= manifest.residual_radius
+
+
+def test_only_the_last_residual_radius_of_each_station_counts(publisher):
+    for station_id, reported, expected in [("a", 9, 9), ("b", 2, 9), ("a", 0, 9), ("a", 1, 2)]:
+        contribution = publisher.create_contribution(5, station_id, reported)
+        assert publisher.publish_version([contribution]).residual_radius == expected
 
 
 def test_republishing_keeps_the_bank_and_may_skip_version_numbers(publisher):

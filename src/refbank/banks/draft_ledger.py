@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from refbank.banks.contributions import ContributionTable
-from refbank.banks.history import create_table, find_retracted_indices
+from refbank.banks.history import find_retracted_indices
 from refbank.banks.store import PartTypeStore
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
@@ -72,7 +72,9 @@ class DraftLedger:
         committed = store.history.get_table()[
             : self.parent.contribution_count if self.parent else 0
         ]
-        added = create_table([*self._inherited.entries, *self._new_entries], version)
+        added, _ = store.history.create_extension(
+            [*self._inherited.entries, *self._new_entries], version
+        )
         self.table = table = np.concatenate([committed, added])
         keys, retracted_versions = table["id_key"], table["retracted_version"]
         if np.count_nonzero(np.isin(keys, added["id_key"])) > len(np.unique(added["id_key"])):
@@ -89,8 +91,13 @@ class DraftLedger:
         self.new_retracted_ids = list_vector_ids(table[sorted(new)])
 
     def compute_max_residual(self) -> float:
-        is_kept = self.table["retracted_version"] == 0
-        return float(self.table["residual_radius"].max(initial=0.0, where=is_kept))
+        """A station's report covers all patches it has withheld so far, so only its last counts."""
+        residuals, stations = self.table["residual_radius"], self.table["station_index"]
+        reports = np.flatnonzero((self.table["retracted_version"] == 0) & (residuals > 0))
+        stations, sequences = stations[reports], self.table["sequence"][reports]
+        last_sequences = np.zeros(stations.max(initial=0) + 1, np.int64)
+        np.maximum.at(last_sequences, stations, sequences)
+        return float(residuals[reports[sequences == last_sequences[stations]]].max(initial=0.0))
 
     def encode_chunk(self, new_distances: Distances) -> bytes:
         """Return the draft's ledger chunk, given the new vectors' distances to the base."""

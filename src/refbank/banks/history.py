@@ -129,6 +129,19 @@ class History:
             self._station_indices[station_id] = len(self._station_indices)
         self._versions.append(frame.digests)
 
+    def create_extension(
+        self, entries: Sequence[LedgerEntry], version: int
+    ) -> tuple[ContributionTable, list[str]]:
+        """Return the table of `entries`, and the stations that get the next unused indices."""
+        with self._lock:
+            indices, known_count = dict(self._station_indices), len(self._station_indices)
+        table = create_table(entries, version)
+        table["station_index"] = [
+            indices.setdefault(entry.contribution.receipt.station_id, len(indices))
+            for entry in entries
+        ]
+        return table, list(indices)[known_count:]
+
     def append_version(self, manifest: Manifest) -> None:
         """Add the next committed manifest; do nothing if it is already present."""
         with self._lock:
@@ -141,12 +154,7 @@ class History:
                     f"does not follow the head, version={head_version} with digest={head_digest}"
                 )
             chunk = self._read_chunk(manifest.ledger)
-            table = create_table(chunk.entries, manifest.version)
-            known = self._station_indices
-            stations = [entry.contribution.receipt.station_id for entry in chunk.entries]
-            new_stations = [name for name in dict.fromkeys(stations) if name not in known]
-            indices = known | {name: len(known) + i for i, name in enumerate(new_stations)}
-            table["station_index"] = [indices[name] for name in stations]
+            table, new_stations = self.create_extension(chunk.entries, manifest.version)
             retracted_indices = []
             if chunk.retractions:
                 keys = np.concatenate([self._table["id_key"], table["id_key"]])

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import fcntl
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
-from refbank.errors import InvalidInputError
-from refbank.files import read_checked_file, write_checked_file
+from refbank.errors import ConflictError, InvalidInputError
+from refbank.files import create_directory, read_checked_file, write_checked_file
 from refbank.protocol.limits import validate_name
 from refbank.protocol.manifests import check_format_version
 from refbank.protocol.messages import PartType
@@ -29,6 +31,18 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = BACKUP_FORMAT_VERSION
     created_at: float
     entries: tuple[BackupEntry, ...]
+
+
+@contextmanager
+def lock_backup(directory: Path) -> Iterator[None]:
+    """Exclude a concurrent backup, which would delete this one's blobs as superseded."""
+    create_directory(directory)
+    with (directory / "lock").open("w") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"another backup is writing to {directory}") from None
+        yield
 
 
 def read_backup_index(directory: Path) -> BackupIndex:

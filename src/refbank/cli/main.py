@@ -25,6 +25,8 @@ COMMANDS = {
     "contributions": ("contributions:application", "List, trace and retract contributions."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
     "simulate": ("simulate:run_simulate_command", "Drive a cluster with a synthetic fleet."),
+    "backup": ("backup:run_backup_command", "Copy a running cluster's data to a directory."),
+    "restore": ("restore:run_restore_command", "Load a backup into an empty cluster."),
 }
 
 

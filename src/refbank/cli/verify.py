@@ -12,6 +12,7 @@ import typer
 from refbank.banks.backup import iterate_permanent_blobs
 from refbank.banks.store import PartTypeStore
 from refbank.banks.verify import verify_version
+from refbank.cli.downloads import download_missing_blob
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -21,16 +22,7 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import create_progress, print_json
-from refbank.client.sync_client import Client
 from refbank.cores import count_available_cores
-from refbank.storage.blobs import BlobStore
-
-
-def _download_missing_blob(client: Client, part_type: str, blobs: BlobStore, digest: str) -> None:
-    if not blobs.verify(digest):
-        with contextlib.closing(blobs.create_writer()) as writer:
-            client.download_blob(part_type, digest, writer.write)
-            writer.commit(digest)
 
 
 def verify_bank(
@@ -62,11 +54,11 @@ def verify_bank(
         # The shards come first, because nodes delete them some time after a newer version.
         shard_digests = [manifest.router, *(d for s in manifest.shards for d in s.list_blobs())]
         for digest in progress.track(shard_digests if is_head else [], description="Shards"):
-            _download_missing_blob(client, part_type, store.blobs, digest)
+            download_missing_blob(client, part_type, store.blobs, digest)
         for digest in progress.track(
             iterate_permanent_blobs(store.blobs, manifest.digest), description="Ledger and input"
         ):
-            _download_missing_blob(client, part_type, store.blobs, digest)
+            download_missing_blob(client, part_type, store.blobs, digest)
         task = progress.add_task("Verifying", total=None)
         report = verify_version(
             store,

@@ -23,6 +23,7 @@ from refbank.server.api.requests import (
     create_json_response,
     read_body,
 )
+from refbank.server.api.restore import RestoreApi
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.versions import VersionApi
@@ -110,7 +111,7 @@ async def _defer_continue(_: web.Request) -> None:
 
 
 def list_endpoints(node: Node) -> list[Endpoint]:
-    apis = (ScoreApi, ContributionApi, VersionApi, AdministrationApi, InternalApi)
+    apis = (ScoreApi, ContributionApi, VersionApi, AdministrationApi, RestoreApi, InternalApi)
     return [endpoint for api in apis for endpoint in api(node).list_endpoints()]
 
 

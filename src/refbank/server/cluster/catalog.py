@@ -42,6 +42,10 @@ def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
     return msgspec.json.decode(record.value, type=Head) if record else None
 
 
+def decode_first_version(records: Mapping[str, Record]) -> int:
+    return int(records[keys.FIRST_VERSION].value) if keys.FIRST_VERSION in records else 1
+
+
 class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     """The records written after `after_revision`, up to `position`."""
 

@@ -15,6 +15,7 @@ REVOCATIONS = "catalog/revocations/"
 
 CREDENTIALS = "credentials/"
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
+FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore
 
 TAILS = "tail/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit

@@ -12,7 +12,7 @@ from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.tail import Tail
@@ -47,6 +47,7 @@ class Publication:
         self._name = archive.name
         self._head_key, self._pending_key = keys.HEADS + self._name, keys.PENDING + self._name
         self._head: Head | None = None
+        self._version = 0  # the number that it publishes
         self._merged = Tail()
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self.is_committing = False
@@ -59,7 +60,12 @@ class Publication:
         result = await self._services.coordinator.transact(
             conditions=self._lease.condition,
             puts={keys.HOLDS + self._name: b"1"} if hold else None,
-            reads=[self._head_key, self._pending_key, keys.format_entry_prefix(self._name)],
+            reads=[
+                self._head_key,
+                self._pending_key,
+                keys.FIRST_VERSION,
+                keys.format_entry_prefix(self._name),
+            ],
         )
         if not result.succeeded:
             raise LeaseLostError(f"the merge lease of part_type={self._name!r} was taken over")
@@ -72,6 +78,9 @@ class Publication:
         if self._pending_key not in seen.records:
             return
         self._head = decode_head(seen.records, self._name)
+        self._version = (
+            self._head.next_version if self._head else decode_first_version(seen.records)
+        )
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         round_count = 0
@@ -128,7 +137,7 @@ class Publication:
                 archive.store.directory,
                 archive.part_type,
                 base,
-                self._head.next_version if self._head else 1,
+                self._version,
                 new.contributions,
                 new.retractions,
                 task_outputs,

@@ -1,0 +1,114 @@
+"""`refbank backup`: copies every part type's published versions to a directory."""
+
+from __future__ import annotations
+
+import contextlib
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from refbank.banks.backup import (
+    INDEX_NAME,
+    BackupEntry,
+    BackupIndex,
+    iterate_permanent_blobs,
+    lock_backup,
+    open_backup_blobs,
+    read_backup_index,
+    write_backup_index,
+)
+from refbank.cli.downloads import download_missing_blob
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.output import create_progress, print_json, print_table
+from refbank.client.sync_client import Client
+from refbank.errors import ConflictError, NotFoundError, UnavailableError
+from refbank.protocol.manifests import Manifest
+from refbank.storage.blobs import BlobStore, MissingBlobError
+
+BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
+
+
+def find_manifest(client: Client, part_type: str, version: int | None = None) -> Manifest | None:
+    try:
+        return client.get_manifest(part_type, version)
+    except NotFoundError:
+        return None
+
+
+def has_version(client: Client, entry: BackupEntry) -> bool:
+    """Return whether the cluster's chain of versions includes the head of `entry`."""
+    manifest = find_manifest(client, entry.part_type.name, entry.version) if entry.digest else None
+    return manifest is not None and manifest.digest == entry.digest
+
+
+def print_index(index: BackupIndex, as_json: bool) -> None:
+    if as_json:
+        print_json(index)
+    else:
+        rows = [(entry.part_type.name, entry.version, entry.digest) for entry in index.entries]
+        print_table(("part type", "version", "digest"), rows)
+
+
+def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool) -> None:
+    def download_blob(digest: str) -> None:
+        download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
+
+    blobs.delete_partial_files()
+    with create_progress() as progress:
+        # These only make a restore faster, and the cluster keeps them for just a few versions.
+        with contextlib.suppress(UnavailableError):
+            for digest in progress.track(head.list_recomputable_blobs(), description="shards"):
+                download_blob(digest)
+        while True:
+            digests = iterate_permanent_blobs(blobs, head.digest)
+            try:
+                for digest in progress.track(digests, description=head.part_type):
+                    download_blob(digest)
+                return
+            except MissingBlobError as error:  # a corrupt local copy, which is now deleted
+                download_blob(error.digest)
+
+
+def _delete_superseded_blobs(directory: Path, head: Manifest) -> None:
+    blobs = open_backup_blobs(directory, head.part_type)
+    kept = {*iterate_permanent_blobs(blobs, head.digest), *head.list_recomputable_blobs()}
+    for digest in set(blobs.list_digests()) - kept:
+        blobs.delete(digest)
+
+
+def run_backup_command(
+    directory: BackupArgument,
+    verify: Annotated[
+        bool, typer.Option("--verify", help="Also check the earlier copies, and repair them.")
+    ] = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy a running cluster's published versions. A later run copies only what is new."""
+    with open_client(config) as client, lock_backup(directory):
+        previous = read_backup_index(directory).entries if (directory / INDEX_NAME).exists() else ()
+        for entry in previous:
+            if entry.digest is not None and not has_version(client, entry):
+                raise ConflictError(
+                    f"{directory} holds version={entry.version} of part_type="
+                    f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
+                )
+        created_at, entries, heads = time.time(), [], []
+        for part_type in client.list_part_types():
+            version, digest = 0, None
+            if (head := find_manifest(client, part_type.name)) is not None:
+                _copy_version(client, open_backup_blobs(directory, part_type.name), head, verify)
+                version, digest = head.version, head.digest
+                heads.append(head)
+            entries.append(BackupEntry(part_type=part_type, version=version, digest=digest))
+        index = BackupIndex(created_at=created_at, entries=tuple(entries))
+        if omitted := {e.part_type.name for e in previous if e.digest} - {
+            h.part_type for h in heads
+        }:
+            raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
+        write_backup_index(directory, index)
+        for head in heads:
+            _delete_superseded_blobs(directory, head)
+    print_index(index, as_json)

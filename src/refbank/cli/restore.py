@@ -1,0 +1,135 @@
+"""`refbank restore`: loads a backup into an empty cluster."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from refbank.banks.backup import (
+    BackupEntry,
+    iterate_permanent_blobs,
+    open_backup_blobs,
+    read_backup_index,
+)
+from refbank.banks.store import read_manifest
+from refbank.cli.backup import BackupArgument, find_manifest, has_version, print_index
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.output import create_progress
+from refbank.client.connection import Connection
+from refbank.client.restore import RestoreClient
+from refbank.client.sync_client import Client
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.storage.blobs import MissingBlobError
+
+_CONCURRENT_UPLOAD_COUNT = 4
+_PUBLICATION_TIMEOUT_SECONDS = 3600.0
+_POLL_INTERVAL_SECONDS = 0.5
+
+
+def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[str]]:
+    """Return the entry's permanent blobs, and the recomputable ones that the backup holds."""
+    if entry.digest is None:
+        return [], []
+    blobs = open_backup_blobs(directory, entry.part_type.name)
+    try:
+        permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
+        for digest in permanent:
+            if digest not in blobs:
+                raise MissingBlobError(digest)
+    except MissingBlobError as error:
+        raise InvalidInputError(
+            f"blob {error.digest} in {blobs.directory} is missing or corrupt"
+        ) from error
+    recomputable = read_manifest(blobs, entry.digest).list_recomputable_blobs()
+    return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
+
+
+async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
+    name, (permanent, recomputable) = entry.part_type.name, _list_blobs(directory, entry)
+    blobs = open_backup_blobs(directory, name)
+    missing = await restore.find_missing_blobs(name, permanent + recomputable)
+    with create_progress() as progress:
+        remaining = iter(progress.track(missing, description=name))
+
+        async def upload_remaining() -> None:
+            for digest in remaining:
+                is_intact = await restore.upload_blob(name, blobs.get_path(digest)) == digest
+                if not is_intact and digest not in recomputable:
+                    raise InvalidInputError(f"blob {digest} in {blobs.directory} is corrupt")
+
+        await gather_or_cancel(upload_remaining() for _ in range(_CONCURRENT_UPLOAD_COUNT))
+
+
+async def _restore_entries(
+    client: Client, config: ClientConfig, directory: Path, entries: Sequence[BackupEntry]
+) -> None:
+    connection = Connection(config.endpoints, config.token, config.ca_certificate)
+    restore = RestoreClient(connection)
+    try:
+        await restore.begin_restore()
+        for entry in entries:
+            part_type = entry.part_type
+            await asyncio.to_thread(
+                client.create_part_type,
+                part_type.name,
+                part_type.dimension,
+                part_type.capacity,
+                extractor_id=part_type.extractor_id,
+                epsilon=part_type.epsilon,
+                shard_count=part_type.shard_count,
+            )
+            await asyncio.to_thread(client.configure_part_type, part_type.name, part_type.settings)
+            if entry.digest is not None:
+                await _upload_version(restore, directory, entry)
+                await restore.restore_head(part_type.name, entry.digest)
+    finally:
+        await connection.transport.close()
+
+
+def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
+    """Return `entry` with the version that the cluster has published after it."""
+    if entry.digest is None:
+        return entry
+    deadline = time.monotonic() + _PUBLICATION_TIMEOUT_SECONDS
+    while (head := client.get_manifest(entry.part_type.name)).version == entry.version:
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"part_type={head.part_type!r} is restored, but has published no new version "
+                f"within {_PUBLICATION_TIMEOUT_SECONDS:g} seconds; see `refbank status`"
+            )
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return msgspec.structs.replace(entry, version=head.version, digest=head.digest)
+
+
+def run_restore_command(
+    directory: BackupArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+) -> None:
+    """Load a backup into an empty cluster. An interrupted restore can be run again."""
+    index = read_backup_index(directory)
+    with open_client(config) as client:
+        remaining = {entry.part_type.name: entry for entry in index.entries}
+        for name in (part_type.name for part_type in client.list_part_types()):
+            if name in remaining and find_manifest(client, name) is None:
+                continue
+            entry = remaining.pop(name, None)
+            # Only a restore adds this version and then skips the next number.
+            if (
+                entry is None
+                or not has_version(client, entry)
+                or find_manifest(client, name, entry.version + 1) is not None
+            ):
+                raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
+        for entry in remaining.values():
+            _list_blobs(directory, entry)  # refuses an incomplete backup before any change
+        if remaining or not index.entries:
+            settings = read_config_file(config, ClientConfig)
+            uvloop.run(_restore_entries(client, settings, directory, list(remaining.values())))
+        entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
+    print_index(msgspec.structs.replace(index, entries=entries), as_json)

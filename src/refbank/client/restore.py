@@ -1,0 +1,48 @@
+"""The calls of `refbank restore`. Each needs an administrator's credential and is repeatable."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
+
+_TRANSFER_TIMEOUT_SECONDS = 300.0
+_COMMIT_TIMEOUT_SECONDS = 1800.0
+
+
+class RestoreClient:
+    def __init__(self, connection: Connection) -> None:
+        self._request = connection.request_json
+
+    async def begin_restore(self) -> int:
+        """Return the number of each part type's first new version."""
+        return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS)
+
+    async def find_missing_blobs(self, part_type: str, digests: Sequence[str]) -> list[str]:
+        path, missing = format_path(part_type, "restore", "missing-blobs"), []
+        for start in range(0, len(digests), PAGE_SIZE):
+            page = digests[start : start + PAGE_SIZE]
+            missing += await self._request(
+                "POST", path, list[str], DEFAULT_TIMEOUT_SECONDS, message=page
+            )
+        return missing
+
+    async def upload_blob(self, part_type: str, blob_path: Path) -> str:
+        """Store the file on a majority of the storage group; return the digest it has there."""
+        path, pages = format_path(part_type, "restore", "blobs"), []
+        with blob_path.open("rb") as file:
+            while page := await asyncio.to_thread(file.read, UPLOAD_PAGE_BYTES):
+                pages.append(
+                    await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, chunks=[page])
+                )
+        if len(pages) == 1:
+            return pages[0]
+        path = format_path(part_type, "restore", "joined-blobs")
+        return await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, message=pages)
+
+    async def restore_head(self, part_type: str, digest: str) -> None:
+        path = format_path(part_type, "restore", "head", validate_digest(digest))
+        await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS)

@@ -1,0 +1,141 @@
+"""The endpoints that load a backup into a part type that has no version yet."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import itertools
+import time
+
+import msgspec
+from aiohttp import web
+
+from refbank.errors import ConflictError, InvalidInputError
+from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest
+from refbank.protocol.manifests import Manifest
+from refbank.server.api.requests import create_json_response, read_body, read_message
+from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
+from refbank.server.ledger.archive import Archive
+from refbank.server.node import Node
+
+_REPLICATION_BATCH_SIZE = 2000
+
+
+async def _read_digests(request: web.Request) -> list[str]:
+    return [validate_digest(digest) for digest in await read_message(request, list[str])]
+
+
+class RestoreApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._coordinator = node, node.coordinator
+
+    def list_endpoints(self) -> list[Endpoint]:
+        path, roles = PART_TYPE + "/restore", ADMINISTRATORS
+        return [
+            Endpoint("POST", "/v1/restore", self.begin_restore, roles, "storage"),
+            Endpoint("POST", path + "/missing-blobs", self.find_missing_blobs, roles, "group"),
+            Endpoint("POST", path + "/blobs", self.store_blob, roles, "group", UPLOAD_PAGE_BYTES),
+            Endpoint("POST", path + "/joined-blobs", self.join_blobs, roles, "group"),
+            Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
+        ]
+
+    async def begin_restore(self, _: web.Request) -> web.Response:
+        """Start all new chains of versions at the current Unix time in milliseconds.
+
+        Versions take more than a millisecond each, so this exceeds every number that the lost
+        cluster issued, even if that cluster was itself restored.
+        """
+        while True:
+            seen = await self._coordinator.transact(reads=[keys.FIRST_VERSION])
+            version = max(decode_first_version(seen.records), time.time_ns() // 10**6)
+            conditions = {keys.FIRST_VERSION: seen.get_revision(keys.FIRST_VERSION)}
+            puts = {keys.FIRST_VERSION: b"%d" % version}
+            if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:
+                return create_json_response(version)
+
+    async def _open_empty_archive(self, request: web.Request) -> Archive:
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        if (head := self._node.catalog.heads.get(archive.name)) is not None:
+            raise ConflictError(f"part_type={archive.name!r} already has version={head.version}")
+        return archive
+
+    async def find_missing_blobs(self, request: web.Request) -> web.Response:
+        blobs = (await self._open_empty_archive(request)).store.blobs
+        digests = await _read_digests(request)
+        missing = await asyncio.to_thread(lambda: [d for d in digests if d not in blobs])
+        return create_json_response(missing)
+
+    async def store_blob(self, request: web.Request) -> web.Response:
+        archive = await self._open_empty_archive(request)
+        body = await read_body(request, UPLOAD_PAGE_BYTES)
+        digest = await asyncio.to_thread(archive.store.blobs.write, [body])
+        await archive.replicate_blobs([digest], 0, wait_for_all=False)
+        return create_json_response(digest)
+
+    async def join_blobs(self, request: web.Request) -> web.Response:
+        """Store the concatenation of uploaded pages. The pages are collected as garbage later."""
+        archive, pages = await self._open_empty_archive(request), await _read_digests(request)
+        blobs = archive.store.blobs
+        await archive.fetcher.fetch_blobs(pages)
+        digest = await archive.fetcher.read_locally(
+            lambda: blobs.write(itertools.chain.from_iterable(map(blobs.read_chunks, pages)))
+        )
+        await archive.replicate_blobs([digest], 0, wait_for_all=False)
+        return create_json_response(digest)
+
+    async def _replicate_chain(self, archive: Archive, manifest: Manifest) -> None:
+        """Return once a majority holds every permanent blob of `manifest` and its ancestors."""
+        digests: list[str] = []
+        while True:
+            chunk = await archive.fetcher.read_locally(
+                functools.partial(archive.store.read_ledger_chunk, manifest)
+            )
+            digests += [manifest.digest, manifest.ledger, manifest.row_changes]
+            digests += [entry.contribution.blob for entry in chunk.entries]
+            if manifest.previous_digest is None:
+                break
+            manifest = await archive.read_manifest(manifest.previous_digest)
+        for start in range(0, len(digests), _REPLICATION_BATCH_SIZE):
+            batch = digests[start : start + _REPLICATION_BATCH_SIZE]
+            await archive.replicate_blobs(batch, 0, wait_for_all=False)
+
+    async def restore_head(self, request: web.Request) -> web.Response:
+        """Make an uploaded manifest the head, and have its bank published under a new number."""
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        name, part_type = archive.name, archive.part_type
+        head_key, pending_key = keys.HEADS + name, keys.PENDING + name
+        try:
+            manifest = await archive.read_manifest(validate_digest(request.match_info["digest"]))
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InvalidInputError(f"the blob is not a manifest: {error}") from error
+        found = (manifest.part_type, manifest.dimension, manifest.capacity, len(manifest.shards))
+        expected = (name, part_type.dimension, part_type.capacity, part_type.shard_count)
+        if found != expected:
+            raise ConflictError(
+                f"the manifest has (part_type, dimension, capacity, shard_count) = {found}; "
+                f"expected {expected}"
+            )
+        seen = await self._coordinator.transact(reads=[head_key, keys.FIRST_VERSION])
+        if keys.FIRST_VERSION not in seen.records:
+            raise ConflictError("no restore has begun; call POST /v1/restore first")
+        if decode_head(seen.records, name) is None:
+            await self._replicate_chain(archive, manifest)
+            head = Head(
+                version=manifest.version,
+                digest=manifest.digest,
+                next_version=max(decode_first_version(seen.records), manifest.version + 1),
+                row_count=manifest.row_count,
+                coverage_radius=manifest.coverage_radius,
+                published_at=manifest.created_at,
+            )
+            await self._coordinator.write_catalog(
+                {head_key: 0, pending_key: 0},
+                {head_key: msgspec.json.encode(head), pending_key: b"1"},
+            )
+        # This also succeeds for a repeated call, after the bank has been published again.
+        await archive.read_head()
+        if archive.store.history.get_manifest_digest(manifest.version) != manifest.digest:
+            raise ConflictError(f"part_type={name!r} already has other contributions")
+        return create_json_response(manifest.version)

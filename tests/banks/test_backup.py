@@ -1,0 +1,113 @@
+import json
+import shutil
+
+import numpy as np
+import pytest
+
+from refbank import errors
+from refbank.banks.backup import INDEX_NAME, lock_backup, open_backup_blobs, read_backup_index
+from refbank.banks.store import read_ledger_chunk
+from refbank.cli.main import main
+from refbank.client import restore
+from refbank.files import write_checked_file
+from refbank.protocol.messages import PartTypeSettings
+from refbank.testing import LocalCluster
+
+
+def create_vectors(sequence):
+    return np.random.default_rng(sequence).standard_normal((150, 16), np.float32)
+
+
+def publish_vectors(client, sequence, part_type="panel"):
+    vectors = create_vectors(sequence)
+    receipt = client.submit_contribution(part_type, vectors, station_id="s1", sequence=sequence)
+    return receipt, client.wait_until_published(receipt, 120)
+
+
+@pytest.fixture
+def run_command(capsys):
+    def run_on_cluster(cluster, *arguments):
+        """Return the exit status, and the parsed output or the error text."""
+        with pytest.raises(SystemExit) as result:
+            main([*map(str, arguments), "--json", "--config", str(cluster.client_config_path)])
+        output = capsys.readouterr()
+        return result.value.code, output.err if result.value.code else json.loads(output.out)
+
+    return run_on_cluster
+
+
+@pytest.mark.parametrize("has_shards", [True, False])
+def test_a_restored_cluster_continues_above_every_version(
+    tmp_path, run_command, monkeypatch, has_shards
+):
+    backup, patches = tmp_path / "backup", create_vectors(99)
+    with LocalCluster(tmp_path / "old", node_count=1) as cluster, cluster.create_client() as client:
+        client.create_part_type("panel", 16, 200, extractor_id="resnet")
+        client.configure_part_type("panel", PartTypeSettings(replica_count=3))
+        client.create_part_type("empty", 16, 200)
+        first_receipt, _ = publish_vectors(client, 1)
+        assert run_command(cluster, "backup", backup)[0] == 0
+        blobs = open_backup_blobs(backup, "panel")
+        first = client.get_manifest("panel")
+        path = blobs.get_path(read_ledger_chunk(blobs, first.ledger).entries[0].contribution.blob)
+        first_inode = path.stat().st_ino
+
+        publish_vectors(client, 2)
+        retracted, _ = publish_vectors(client, 3)
+        client.retract_contribution("panel", retracted.contribution_id, reason="defect")
+        client.wait_until_retracted("panel", retracted.contribution_id)
+        blobs.get_path(first.ledger).write_bytes(b"corrupt")
+        assert run_command(cluster, "backup", backup)[0] == 0
+        assert path.stat().st_ino == first_inode
+        path.write_bytes(b"corrupt")
+        assert run_command(cluster, "backup", backup, "--verify")[0] == 0
+        saved, expected = client.get_manifest("panel"), client.score_patches("panel", patches)
+        part_types, records = client.list_part_types(), client.list_contributions("panel")
+        assert first.shards[0].base not in blobs or first.shards[0].base in saved.list_blobs()
+
+        _, lost_version = publish_vectors(client, 4)
+        floor = client.get_floor("panel")
+        assert "not empty" in run_command(cluster, "restore", backup)[1]
+
+    if not has_shards:
+        blobs.delete(saved.checkpoint[0])
+        blobs.get_path(saved.shards[0].base).write_bytes(b"corrupt")
+    monkeypatch.setattr(restore, "UPLOAD_PAGE_BYTES", 4096)
+    with LocalCluster(tmp_path / "new", node_count=3) as cluster, cluster.create_client() as client:
+        assert "use a new directory" in run_command(cluster, "backup", backup)[1]
+        damaged = shutil.copytree(backup, tmp_path / "damaged")
+        (damaged / path.relative_to(backup)).write_bytes(b"corrupt")
+        assert "is corrupt" in run_command(cluster, "restore", damaged)[1]
+        with pytest.raises(errors.NotFoundError):
+            client.get_manifest("panel")
+
+        status, output = run_command(cluster, "restore", backup)
+        assert status == 0, output
+        assert run_command(cluster, "restore", backup) == (0, output)
+        assert client.list_part_types() == part_types
+        assert client.list_contributions("panel") == records
+        assert client.get_manifest("panel", saved.version) == saved
+        client.raise_floor("panel", *floor)
+        result = client.score_patches("panel", patches)
+        assert result.version > lost_version
+        np.testing.assert_array_equal(result.distances, expected.distances)
+        with pytest.raises(errors.NotFoundError):
+            client.get_manifest("panel", lost_version)
+
+        assert publish_vectors(client, 1) == (first_receipt, 1)
+        assert publish_vectors(client, 4)[1] == result.version + 1
+        assert publish_vectors(client, 1, "empty")[1] > lost_version
+        assert run_command(cluster, "backup", backup)[0] == 0
+
+
+def test_an_absent_or_newer_backup_is_refused(tmp_path):
+    with pytest.raises(errors.InvalidInputError, match="missing or corrupt"):
+        read_backup_index(tmp_path)
+    write_checked_file(tmp_path / INDEX_NAME, b'{"format_version": 2}')
+    with pytest.raises(errors.InvalidInputError, match="format_version=2"):
+        read_backup_index(tmp_path)
+
+
+def test_one_backup_writes_to_a_directory_at_a_time(tmp_path):
+    with lock_backup(tmp_path), pytest.raises(errors.ConflictError), lock_backup(tmp_path):
+        pass

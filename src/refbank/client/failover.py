@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import random
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
@@ -13,8 +14,8 @@ from refbank.protocol.transport import NodeUnreachableError
 
 T = TypeVar("T")
 
-_UNREACHABLE_PENALTY_SECONDS = 10.0
-_REFUSAL_PENALTY_SECONDS = 0.5
+_PENALTY_SECONDS = 0.5
+_MAX_PENALTY_DOUBLINGS = 5
 _UTILIZATION_LIFETIME_SECONDS = 5.0
 _RETRY_INTERVAL_SECONDS = 0.25
 
@@ -24,20 +25,29 @@ class NodeHealth:
 
     def __init__(self) -> None:
         self._penalty_ends: dict[str, float] = {}
+        self._silence_counts: Counter[str] = Counter()  # consecutive penalties without an answer
         self._utilizations: dict[str, tuple[float, float]] = {}
 
     def record_failure(self, url: str, *, unreachable: bool) -> None:
-        duration = _UNREACHABLE_PENALTY_SECONDS if unreachable else _REFUSAL_PENALTY_SECONDS
-        self._penalty_ends[url] = time.monotonic() + duration
+        """Avoid `url` briefly. Repeated silence doubles the time; one slow answer must not
+        move a busy client's whole load to the other replicas for long."""
+        now = time.monotonic()
+        if not unreachable:
+            del self._silence_counts[url]
+        elif self._penalty_ends.get(url, 0.0) <= now or not self._silence_counts[url]:
+            self._silence_counts[url] += 1
+        doublings = min(self._silence_counts[url], _MAX_PENALTY_DOUBLINGS)
+        self._penalty_ends[url] = now + _PENALTY_SECONDS * 2**doublings
 
     def record_success(self, url: str) -> None:
         self._penalty_ends.pop(url, None)
+        del self._silence_counts[url]
 
     def record_utilization(self, url: str, utilization: float) -> None:
         self._utilizations[url] = (utilization, time.monotonic())
 
     def is_unreachable(self, url: str) -> bool:
-        return self._penalty_ends.get(url, 0.0) > time.monotonic() + _REFUSAL_PENALTY_SECONDS
+        return self._silence_counts[url] > 0 and self._penalty_ends[url] > time.monotonic()
 
     def sort_urls(self, urls: Iterable[str]) -> list[str]:
         now = time.monotonic()

@@ -118,6 +118,7 @@ class Node:
             ),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.host.update_shards, 0.5, changed),
+            run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
         ]
         if self.admission is not None:

@@ -61,7 +61,6 @@ class ScoreApi:
         check_extractor(part_type, query.extractor_id)
         if query.digest is not None:
             validate_digest(query.digest)
-        self._scoring.executor.check_capacity()
         return part_type
 
     def _create_response(self, result: ScoreResult) -> web.Response:

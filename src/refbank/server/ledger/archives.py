@@ -47,6 +47,9 @@ class Archives:
             await asyncio.shield(self._openings.start_task(f"opening {name}", create_archive))
         return self._archives[name]
 
+    def list_opened(self) -> list[Archive]:
+        return list(self._archives.values())
+
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""
         group, part_types = (
@@ -77,7 +80,7 @@ class Archives:
     async def scrub_blobs(self) -> None:
         """Verify every blob once at a bounded rate. A corrupt copy is deleted, then refetched."""
         started_at = time.monotonic()
-        for archive in list(self._archives.values()):
+        for archive in self.list_opened():
             blobs = archive.store.blobs
             digests = await asyncio.to_thread(blobs.list_digests)
             random.shuffle(digests)  # so that frequent restarts leave no blob unverified

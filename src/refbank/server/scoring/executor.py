@@ -35,7 +35,7 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
-    def check_capacity(self) -> None:
+    def _check_capacity(self) -> None:
         queued_count = self._claimed_thread_count - self.thread_count
         wait_seconds = self._pending_seconds / self.thread_count
         if queued_count >= self.thread_count and wait_seconds > MAX_QUEUE_SECONDS:
@@ -53,7 +53,7 @@ class ScoringExecutor:
         top_count: int | None,
     ) -> tuple[Distances, VectorIds, float]:
         """Return the distances, the vector IDs and the thread-seconds that the search took."""
-        self.check_capacity()
+        self._check_capacity()
         workload = (part_type, top_count is None, upper_bounds is None, len(patches).bit_length())
         seconds_per_patch = self._seconds_per_patch.get(workload, _INITIAL_SECONDS_PER_PATCH)
         estimated_seconds = seconds_per_patch * len(patches)

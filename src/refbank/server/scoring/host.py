@@ -67,6 +67,11 @@ class ShardHost:
         served_shards = replica.current.shards if replica.current else ()
         await replica.load_version(request.digest, {*request.shards, *served_shards})
 
+    async def delete_cached_blobs(self) -> None:
+        for archive in self._archives.list_opened():
+            if not archive.is_in_group:
+                await (await self.open_replica(archive.name)).delete_cached_blobs()
+
     async def _follow_head(self, name: str) -> None:
         try:
             replica = await self.open_replica(name)
@@ -91,8 +96,6 @@ class ShardHost:
                 self._surplus_since.pop(name, None)
             if self._get_surplus_seconds(name) > _HANDOVER_SECONDS:
                 replica.release_shards(assigned)
-                if replica.current is None and not replica.archive.is_in_group:
-                    self._updates.start_task(f"eviction of {name}", replica.delete_cached_blobs)
         for name, head in self._catalog.heads.items():
             if shards := self._list_served_shards(name):
                 if name in self.replicas:

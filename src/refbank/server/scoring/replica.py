@@ -190,8 +190,6 @@ class BankReplica:
         if self._saved_digest != head.digest:
             await asyncio.to_thread(write_checked_file, self._served_path, head.digest.encode())
             self._saved_digest = head.digest
-            if not self.archive.is_in_group:
-                await self.delete_cached_blobs()
         if time.monotonic() - self._pin_attempted_at > 10.0:
             self._pin_attempted_at = time.monotonic()
             for version in self.archive.part_type.settings.pinned_versions:

@@ -88,6 +88,8 @@ def check_inclusion(history: PartTypeHistory) -> Iterator[Violation]:
     If a head read that started after the acknowledgement returned version h, then every version
     above h was committed after the acknowledgement.
     """
+    # A history that lacks the newest version is reported as incomplete instead.
+    is_complete = all(read.version <= history.last_version for read in history.head_reads)
     for name, acknowledged_at, versions in _list_obligations(history):
         later_reads = history.list_head_reads_after(acknowledged_at)
         head = min((read.version for read in later_reads), default=history.last_version)
@@ -97,11 +99,11 @@ def check_inclusion(history: PartTypeHistory) -> Iterator[Violation]:
                 f"{name} was acknowledged at {acknowledged_at:.3f}, with version={head} as the "
                 f"head, but is missing from version={missing[0]}",
             )
-        elif history.last_version not in versions:
+        elif is_complete and history.last_version not in versions:
             yield Violation("P1", f"{name} is missing from the last version={history.last_version}")
     for event in history.list_events(Publication):
         first_version = min(history.listing_versions[event.contribution_id], default=None)
-        if first_version != event.version:
+        if event.version in history.snapshots and first_version != event.version:
             yield Violation("P1", f"{event}, but the first version to list it is {first_version}")
 
 

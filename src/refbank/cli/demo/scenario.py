@@ -31,7 +31,7 @@ PATCHES_PER_ROUND = 2400
 CALIBRATION_PART_COUNT = 40
 FALSE_REJECT_RATE = 0.05
 INSPECTED_PART_COUNT = 20  # normal ones, and as many defective ones
-DEFECT_PATCH_COUNT = 20
+DEFECT_PATCH_COUNT = 80
 
 _CRASH_ROUND_INDEX = 1
 _CRASH_FAILPOINT = "publish-after-tree"
@@ -59,7 +59,7 @@ class Scenario:
         self._started_at = time.monotonic()
         self._failpoint_directory = directory / "failpoints"
         self._failpoint_directory.mkdir()
-        self._mixture = Mixture("clustered", 0)
+        self._mixture = Mixture("overlapping", 0)
         self._uploads: dict[str, Upload] = {}
         self._resends: list[tuple[Receipt, Receipt]] = []
         self._progress = resources.enter_context(create_progress())

@@ -36,6 +36,8 @@ def check_body_size(request: web.Request, max_bytes: int) -> int:
 async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     """Copy the body once, into an aligned buffer. An oversized one is refused unread."""
     buffer, size = np.empty(check_body_size(request, max_bytes), np.uint8).data, 0
+    if not request.body_exists:  # aiohttp's chunk iterator over an absent body never ends.
+        return buffer
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     loop = asyncio.get_running_loop()

@@ -103,7 +103,9 @@ def start_plant(
 ) -> None:
     """Send and record one plant's load until killed. Use a new seed for each start."""
     config = read_config_file(client_config, ClientConfig)
-    config = msgspec.structs.replace(config, endpoints=tuple(endpoints or config.endpoints))
+    config = msgspec.structs.replace(
+        config, endpoints=tuple(endpoints or config.endpoints), site=plant_directory.name
+    )
     run_plant(config, plant_directory, history_directory, seed)
 
 

@@ -59,6 +59,7 @@ _NETWORK_FAULTS: list[Fault] = [
     network_faults.drop_connections_one_way,
     network_faults.drop_replies_to_plants,
     network_faults.drop_random_packets,
+    membership_faults.cut_off_plant,
 ]
 _MOUNTED_DISK_FAULTS: list[Fault] = [
     disk_faults.fill_minority_disks,

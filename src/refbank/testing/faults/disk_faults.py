@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import io
 import itertools
 import logging
 import shutil
@@ -12,8 +13,11 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
+from refbank.client.sync_client import Client
+from refbank.protocol.ledger import LedgerChunk
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
@@ -182,9 +186,14 @@ def fill_minority_disks(testbed: FaultTestbed) -> None:
 
 
 def fill_all_disks(testbed: FaultTestbed) -> None:
+    """Scoring goes on, also from nodes that restart with no free space."""
     disks = [testbed.get_disk(index) for index in testbed.voters]
     with testbed.allow_lost_quorum(), _keep_disks_full(disks):
         testbed.sleep_randomly(10.0)
+        testbed.expect_serving()
+        restarted = testbed.choose_nodes(testbed.rng.randint(1, len(testbed.voters)))
+        testbed.kill_nodes(restarted)
+        testbed.start_nodes(restarted)
         testbed.expect_serving()
     testbed.expect_publishing()
 
@@ -228,16 +237,18 @@ def cut_all_power(testbed: FaultTestbed) -> None:
     restart_bare_majority(testbed)
 
 
+def _list_permanent_blobs(client: Client, part_type: str) -> Iterator[str]:
+    for version in range(1, client.get_manifest(part_type).version + 1):
+        manifest, ledger = client.get_manifest(part_type, version), io.BytesIO()
+        yield from (manifest.digest, manifest.ledger, manifest.row_changes)
+        client.download_blob(part_type, manifest.ledger, ledger.write)
+        for entry in msgspec.json.decode(ledger.getvalue(), type=LedgerChunk).entries:
+            yield entry.contribution.blob
+
+
 def expect_repaired_disks(testbed: FaultTestbed) -> None:
     """Every voting node ends up with intact blobs only, and all those of the version chain."""
-    required = {
-        part_type.name: {
-            digest
-            for manifest in testbed.client.list_manifests(part_type.name, limit=1000)
-            for digest in (manifest.digest, manifest.ledger, manifest.row_changes)
-        }
-        for part_type in PART_TYPES
-    }
+    required = {p.name: set(_list_permanent_blobs(testbed.client, p.name)) for p in PART_TYPES}
 
     def list_problems() -> list[str]:
         problems = []

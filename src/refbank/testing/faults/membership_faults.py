@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from refbank.testing.faults import audit
+from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
+from refbank.testing.faults.part_types import PART_TYPES, SPREAD
 from refbank.testing.faults.testbed import FaultTestbed
 
 
-def _add_node(testbed: FaultTestbed, *, is_voting: bool) -> int:
-    index = testbed.create_node(is_voting=is_voting)
+def _add_node(testbed: FaultTestbed, *, is_voting: bool, site: str = "main") -> int:
+    index = testbed.create_node(is_voting=is_voting, site=site)
     with audit.require_success("membership", f"adding node-{index}"):
         member = testbed.cluster.members[index]
         testbed.client.add_member(member, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS)
@@ -57,3 +59,28 @@ def add_and_lose_scoring_node(testbed: FaultTestbed) -> None:
     testbed.kill_nodes([index])
     testbed.expect_publishing()
     _remove_node(testbed, index)
+
+
+def _assign_part_types(testbed: FaultTestbed, sites: tuple[str, ...]) -> None:
+    with audit.require_success("membership", f"assigning the part types to sites={sites}"):
+        for part_type in PART_TYPES:
+            part_type.assign_to_sites(testbed.client, sites, audit.LIVENESS_TIMEOUT_SECONDS)
+
+
+def cut_off_plant(testbed: FaultTestbed) -> None:
+    """A plant with its own scoring nodes keeps inspecting without its WAN link, and restarts."""
+    site = testbed.rng.choice(testbed.plants).directory.name
+    indices = [_add_node(testbed, is_voting=False, site=site) for _ in range(SPREAD.shard_count)]
+    _assign_part_types(testbed, (site,))
+    _update_endpoints(testbed)
+    testbed.expect_publishing()
+    with open_network(testbed) as network:
+        separate_hosts(network, [site, *list_hosts(indices)], list_hosts(testbed.voters))
+        testbed.expect_publishing()
+        testbed.kill_nodes(indices)
+        testbed.start_nodes(indices)
+        testbed.expect_serving()
+    _assign_part_types(testbed, ())
+    for index in indices:
+        _remove_node(testbed, index)
+    _update_endpoints(testbed)

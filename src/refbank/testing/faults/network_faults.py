@@ -13,12 +13,12 @@ from refbank.testing.faults.testbed import FaultTestbed
 _REQUEST_CONDITION = "tcp dport < 32768"
 
 
-def _list_hosts(indices: Iterable[int]) -> list[str]:
+def list_hosts(indices: Iterable[int]) -> list[str]:
     return [f"node-{index}" for index in indices]
 
 
 @contextlib.contextmanager
-def _open_network(testbed: FaultTestbed) -> Iterator[Network]:
+def open_network(testbed: FaultTestbed) -> Iterator[Network]:
     assert testbed.network is not None
     try:
         yield testbed.network
@@ -26,7 +26,7 @@ def _open_network(testbed: FaultTestbed) -> Iterator[Network]:
         testbed.network.heal_partitions()
 
 
-def _separate_hosts(network: Network, first: list[str], second: list[str]) -> None:
+def separate_hosts(network: Network, first: list[str], second: list[str]) -> None:
     network.drop_packets(first, second)
     network.drop_packets(second, first)
 
@@ -35,9 +35,9 @@ def _split_cluster(testbed: FaultTestbed, minority: list[int]) -> None:
     """Put one plant on each side. Both keep scoring, and only the majority publishes."""
     plants = testbed.rng.sample([plant.directory.name for plant in testbed.plants], 2)
     majority = [index for index in testbed.nodes if index not in minority]
-    with _open_network(testbed) as network:
-        _separate_hosts(
-            network, [*_list_hosts(minority), plants[0]], [*_list_hosts(majority), plants[1]]
+    with open_network(testbed) as network:
+        separate_hosts(
+            network, [*list_hosts(minority), plants[0]], [*list_hosts(majority), plants[1]]
         )
         testbed.expect_no_acknowledgement(minority)
         testbed.expect_publishing()
@@ -56,9 +56,9 @@ def partition_etcd_leader(testbed: FaultTestbed) -> None:
 def partition_merger(testbed: FaultTestbed) -> None:
     """Cut the merger off from the other nodes. The plants reach both sides."""
     merger = targets.stop_active_merger(testbed)
-    with _open_network(testbed) as network:
+    with open_network(testbed) as network:
         others = testbed.list_other_nodes([merger])
-        _separate_hosts(network, _list_hosts([merger]), _list_hosts(others))
+        separate_hosts(network, list_hosts([merger]), list_hosts(others))
         testbed.cluster.resume_node(merger)
         testbed.expect_publishing()
 
@@ -67,10 +67,10 @@ def partition_all(testbed: FaultTestbed) -> None:
     """Split the nodes into pairs, so that no side has a majority."""
     order = testbed.choose_nodes(len(testbed.voters))
     side_size = len(order) // 2
-    with testbed.allow_lost_quorum(), _open_network(testbed) as network:
+    with testbed.allow_lost_quorum(), open_network(testbed) as network:
         for start in range(0, len(order), side_size):
             side = order[start : start + side_size]
-            network.drop_packets(_list_hosts(testbed.list_other_nodes(side)), _list_hosts(side))
+            network.drop_packets(list_hosts(testbed.list_other_nodes(side)), list_hosts(side))
         testbed.expect_no_acknowledgement(order)
         testbed.expect_serving()
     testbed.expect_publishing()
@@ -78,9 +78,9 @@ def partition_all(testbed: FaultTestbed) -> None:
 
 def _drop_one_way(testbed: FaultTestbed, condition: str) -> None:
     minority = testbed.choose_minority()
-    sides = [_list_hosts(minority), _list_hosts(testbed.list_other_nodes(minority))]
+    sides = [list_hosts(minority), list_hosts(testbed.list_other_nodes(minority))]
     senders, receivers = testbed.rng.sample(sides, 2)
-    with _open_network(testbed) as network:
+    with open_network(testbed) as network:
         network.drop_packets(senders, receivers, condition)
         testbed.sleep_randomly(5.0)
         testbed.expect_publishing()
@@ -98,23 +98,23 @@ def partition_with_bridge(testbed: FaultTestbed) -> None:
     """Separate two halves that both still reach the middle node, so each is in a majority."""
     order = testbed.choose_nodes(len(testbed.voters))
     half_size = len(order) // 2
-    with _open_network(testbed) as network:
-        _separate_hosts(network, _list_hosts(order[:half_size]), _list_hosts(order[-half_size:]))
+    with open_network(testbed) as network:
+        separate_hosts(network, list_hosts(order[:half_size]), list_hosts(order[-half_size:]))
         testbed.sleep_randomly(5.0)
         testbed.expect_publishing()
 
 
 def drop_replies_to_plants(testbed: FaultTestbed) -> None:
     """Requests on open connections take effect, but their acknowledgements are lost."""
-    with _open_network(testbed) as network:
+    with open_network(testbed) as network:
         plants = [plant.directory.name for plant in testbed.plants]
-        network.drop_packets(_list_hosts(testbed.nodes), plants)
+        network.drop_packets(list_hosts(testbed.nodes), plants)
         testbed.sleep_randomly(10.0)
     testbed.expect_publishing()
 
 
 def drop_random_packets(testbed: FaultTestbed) -> None:
-    with _open_network(testbed) as network:
-        hosts = _list_hosts(testbed.nodes)
+    with open_network(testbed) as network:
+        hosts = list_hosts(testbed.nodes)
         network.drop_packets(hosts, hosts, "numgen random mod 100 < 5")
         testbed.expect_publishing()

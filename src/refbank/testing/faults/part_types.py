@@ -35,7 +35,12 @@ class WorkloadPartType:
             shard_count=self.shard_count,
             timeout_seconds=timeout_seconds,
         )
-        settings = PartTypeSettings(max_shards_per_node=self.max_shards_per_node)
+        self.assign_to_sites(client, (), timeout_seconds)
+
+    def assign_to_sites(
+        self, client: Client, sites: tuple[str, ...], timeout_seconds: float
+    ) -> None:
+        settings = PartTypeSettings(max_shards_per_node=self.max_shards_per_node, sites=sites)
         client.configure_part_type(self.name, settings, timeout_seconds=timeout_seconds)
 
     def sample_vectors(self, rng: np.random.Generator, row_count: int) -> Vectors:

@@ -27,7 +27,11 @@ def create_recording_client(
     history: HistoryWriter, config: ClientConfig, endpoints: Sequence[str] = ()
 ) -> RecordingClient:
     return RecordingClient(
-        history, endpoints or config.endpoints, config.token, ca_certificate=config.ca_certificate
+        history,
+        endpoints or config.endpoints,
+        config.token,
+        ca_certificate=config.ca_certificate,
+        site=config.site,
     )
 
 

@@ -159,11 +159,11 @@ class FaultTestbed:
 
     # Nodes
 
-    def create_node(self, *, is_voting: bool) -> int:
+    def create_node(self, *, is_voting: bool, site: str = "main") -> int:
         """Configure a node that is not yet a member."""
         host = self._add_host(f"node-{self.cluster.node_count}")
         index = self.cluster.add_node_bundle(
-            NodeSpec(host=host, storage=is_voting, voting=is_voting)
+            NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting)
         )
         self._mount_disk(self.cluster.get_data_directory(index))
         return index

@@ -22,7 +22,7 @@ from refbank.testing.fleet.simulation import simulate_fleet
 from refbank.testing.fleet.uploading import fill_part_types
 from refbank.testing.fleet.workloads import load_workload
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 LOAD_FRACTION = 0.7
 RATE_STEP = 1.15
 SWAP_SECONDS = 2.0  # counted as part of a publication, after its commit
@@ -132,7 +132,7 @@ class Phases:
         )
 
     def measure_failures(self, rate):
-        cluster, index = self.cluster, NODE_COUNT - 1
+        cluster, index = self.cluster, CLUSTER_SIZE - 1
         self.run_load("paused", rate, 24, lambda: cluster.pause_node(index))
         cluster.resume_node(index)
         self.run_load(
@@ -155,7 +155,7 @@ def main():
     parser.add_argument("--cores-per-node", type=int, default=2)
     options = parser.parse_args()
     cores, size = sorted(os.sched_getaffinity(0)), options.cores_per_node
-    server_core_count = NODE_COUNT * size
+    server_core_count = CLUSTER_SIZE * size
     if server_core_count >= len(cores):
         parser.error(f"the nodes need {server_core_count} of the {len(cores)} available cores")
     scenario = create_scenario(
@@ -171,7 +171,7 @@ def main():
     def pin_node(index):
         return ["taskset", "-c", ",".join(map(str, cores[index * size : (index + 1) * size]))]
 
-    with open_cluster(options, scoring_node_count=NODE_COUNT - 3) as (cluster, config):
+    with open_cluster(options, scoring_node_count=CLUSTER_SIZE - 3) as (cluster, config):
         for index in range(scenario.part_type_count):
             fill_part_types(scenario, config, [index], min(CORE_COUNT, 8))
         search_rate = measure_search_rate(cluster.create_client(), scenario)

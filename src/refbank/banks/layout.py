@@ -49,7 +49,9 @@ class LayoutWriter:
         shards = np.empty(len(row_ids), np.int64)
         for start in range(0, len(row_ids), _ASSIGNMENT_ROW_COUNT):
             block = slice(start, start + _ASSIGNMENT_ROW_COUNT)
-            shards[block] = router.assign_shards(self._read_vectors(row_ids[block]))
+            shards[block] = router.assign_shards(
+                self._read_vectors(row_ids[block]), self._thread_count
+            )
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
     def _index_shard(self, row_ids: VectorIds) -> ShardLayout:
@@ -74,7 +76,9 @@ class LayoutWriter:
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
         sample_ids = np.random.default_rng(0).permutation(row_ids)[:TRAINING_ROW_COUNT]
-        router = Router.train(self._read_vectors(sample_ids), self._part_type.shard_count)
+        router = Router.train(
+            self._read_vectors(sample_ids), self._part_type.shard_count, self._thread_count
+        )
         shard_ids = self._split_rows(router, row_ids)
         shards = tuple(map(self._index_shard, shard_ids))
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)

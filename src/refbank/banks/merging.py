@@ -81,7 +81,7 @@ def run_merge_task(
         (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
         for leaf in task.leaves
     ]
-    reader = VectorReader(blobs, table, task.dimension)
+    reader = VectorReader(blobs, table, task.dimension, thread_count)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
     indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
@@ -160,7 +160,7 @@ def build_draft(
     store = PartTypeStore(directory)
     blobs = store.blobs
     ledger = DraftLedger(store, base, version, contributions, retractions)
-    reader = VectorReader(blobs, ledger.table, part_type.dimension)
+    reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
     elif recompute:

@@ -13,6 +13,8 @@ version that uses the router.
 
 from __future__ import annotations
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -41,12 +43,16 @@ def _compute_scores(points: Matrix, centers: Matrix) -> Matrix:
     return scores
 
 
-def _assign_cells(vectors: Vectors, origin: Matrix, centers: Matrix) -> Indices:
+def _assign_cells(vectors: Vectors, origin: Matrix, centers: Matrix, thread_count: int) -> Indices:
     cells = np.zeros(len(vectors), np.int64)
+
+    def assign_block(start: int) -> None:
+        block = slice(start, start + _BLOCK_ROW_COUNT)
+        cells[block] = _compute_scores(vectors[block] - origin, centers).argmin(axis=1)
+
     if len(centers) > 1:
-        for start in range(0, len(vectors), _BLOCK_ROW_COUNT):
-            block = slice(start, start + _BLOCK_ROW_COUNT)
-            cells[block] = _compute_scores(vectors[block] - origin, centers).argmin(axis=1)
+        with ThreadPoolExecutor(thread_count) as executor:
+            list(executor.map(assign_block, range(0, len(vectors), _BLOCK_ROW_COUNT)))
     return cells
 
 
@@ -84,7 +90,7 @@ class Router:
         self._inverse_slopes = (1 - 1e-6) / np.maximum(2 * (gaps + self._error_scale), 1e-100)
 
     @classmethod
-    def train(cls, vectors: Vectors, shard_count: int) -> Router:
+    def train(cls, vectors: Vectors, shard_count: int, thread_count: int = 1) -> Router:
         """Run k-means on a sample of `vectors`, which may be empty, and group the cells."""
         rng = np.random.default_rng(0)
         sample = vectors[rng.permutation(len(vectors))[:TRAINING_ROW_COUNT]]
@@ -97,7 +103,7 @@ class Router:
         )
         centers = sample[: max(cell_count, shard_count)] - origin
         for _ in range(_ITERATION_COUNT):
-            cells = _assign_cells(sample, origin, centers)
+            cells = _assign_cells(sample, origin, centers, thread_count)
             _, sizes = np.unique(cells, return_counts=True)
             members = np.split(np.argsort(cells, kind="stable"), np.cumsum(sizes)[:-1])
             centers = np.array([sample[rows].mean(axis=0, dtype=np.float64) for rows in members])
@@ -136,9 +142,9 @@ class Router:
             )
         return cls(matrix[0, 2:].copy(), matrix[1:, 2:].copy(), shards, shard_count)
 
-    def assign_shards(self, vectors: Vectors) -> Indices:
+    def assign_shards(self, vectors: Vectors, thread_count: int = 1) -> Indices:
         """Return each row's shard. For a row on a boundary, either side is valid."""
-        return self._cell_shards[_assign_cells(vectors, self._origin, self._centers)]
+        return self._cell_shards[_assign_cells(vectors, self._origin, self._centers, thread_count)]
 
     def route_patches(self, patches: Vectors) -> tuple[Indices, Distances]:
         """Return each patch's home shard, and lower bounds of shape (patch_count, shard_count) on

@@ -1,14 +1,138 @@
-"""Prometheus metrics of this process."""
+"""Prometheus metrics: this node's requests, its stations, and its view of the cluster."""
 
 from __future__ import annotations
 
-from prometheus_client import Counter, Histogram
+import math
+import time
+from collections import Counter as Tally
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 
+from prometheus_client import Counter, Histogram, generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from refbank.protocol.messages import ClusterStatus, PartTypeStatus, StationStatus
+
+# 0.1 s, the latency target, is a bucket boundary.
+_BUCKET_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60)
 _REQUESTS = Counter("refbank_requests", "Answered API requests.", ["path", "status"])
-_REQUEST_SECONDS = Histogram("refbank_request_seconds", "Time to answer a request.", ["path"])
+_REQUEST_SECONDS = Histogram(
+    "refbank_request_seconds", "Time to answer a request.", ["path"], buckets=_BUCKET_SECONDS
+)
 
 
 def record_request(path: str, status: int, seconds: float) -> None:
     """`path` is the endpoint's template, so the number of label values is bounded."""
     _REQUESTS.labels(path, status).inc()
     _REQUEST_SECONDS.labels(path).observe(seconds)
+
+
+def _create_gauge(
+    name: str,
+    description: str,
+    label_names: Sequence[str],
+    samples: Iterable[tuple[Sequence[str], float | None]],
+) -> Metric:
+    """A sample whose value is None is unknown, and is omitted."""
+    gauge = GaugeMetricFamily(name, description, labels=label_names)
+    for labels, value in samples:
+        if value is not None:
+            gauge.add_metric(labels, float(value))
+    return gauge
+
+
+def _compute_pending_seconds(status: PartTypeStatus) -> float | None:
+    if status.pending_count is None:
+        return None
+    return max(time.time() - (status.oldest_pending_at or math.inf), 0.0)
+
+
+# Each metric's description and the field of PartTypeStatus that holds its value.
+_PART_TYPE_FIELDS = {
+    "refbank_bank_version": ("The head version; 0 before the first.", "version"),
+    "refbank_bank_rows": ("Rows of the head version.", "row_count"),
+    "refbank_bank_coverage_radius": ("Coverage radius of the head version.", "coverage_radius"),
+    "refbank_bank_published_timestamp_seconds": ("Commit time of the head.", "published_at"),
+    "refbank_pending_contributions": ("Acknowledged but not yet published.", "pending_count"),
+    "refbank_live_replicas": ("Replicas of the least replicated shard.", "live_replica_count"),
+    "refbank_parts_per_second": (
+        "Recent scoring rate in parts of 800 patches.",
+        "parts_per_second",
+    ),
+    "refbank_scoring_p99_seconds": ("Recent p99 at the slowest replica.", "latency_p99_seconds"),
+}
+
+
+def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
+    yield GaugeMetricFamily("refbank_quorum", "1 if a quorum answers.", status.has_quorum)
+    for name, description, field in (
+        ("refbank_node_live", "1 if the node answers heartbeats.", "live"),
+        ("refbank_node_admitted", "1 if the node is live and has caught up.", "admitted"),
+        ("refbank_node_resident_bytes", "Of the node and its children.", "resident_bytes"),
+    ):
+        samples = [([node.member.node_id], getattr(node, field)) for node in status.nodes]
+        yield _create_gauge(name, description, ["node"], samples)
+    groups = [(node.member.group, node.admitted) for node in status.nodes if node.member.group]
+    admitted_counts = Tally(group for group, is_admitted in groups if is_admitted)
+    yield _create_gauge(
+        "refbank_spare_storage_nodes",
+        "Nodes of the storage group that can fail before it loses its majority.",
+        ["group"],
+        [
+            ([group], admitted_counts[group] - (size // 2 + 1))
+            for group, size in Tally(group for group, _ in groups).items()
+        ],
+    )
+    part_types = [([item.part_type.name], item) for item in status.part_types]
+    for name, (description, field) in _PART_TYPE_FIELDS.items():
+        samples = [(labels, getattr(item, field)) for labels, item in part_types]
+        yield _create_gauge(name, description, ["part_type"], samples)
+    yield _create_gauge(
+        "refbank_oldest_pending_seconds",
+        "Age of the oldest unpublished contribution; 0 if there is none.",
+        ["part_type"],
+        [(labels, _compute_pending_seconds(item)) for labels, item in part_types],
+    )
+
+
+@dataclass(frozen=True)
+class _Snapshot(Collector):
+    status: ClusterStatus | None
+    stations: Mapping[str, Sequence[StationStatus]]
+    disk_free_ratio: float
+    scoring_utilization: float
+
+    def collect(self) -> Iterator[Metric]:
+        yield GaugeMetricFamily(
+            "refbank_disk_free_ratio", "Free share of the data disk.", self.disk_free_ratio
+        )
+        yield GaugeMetricFamily(
+            "refbank_scoring_utilization_ratio",
+            "Recent busy share of the scoring threads.",
+            self.scoring_utilization,
+        )
+        yield _create_gauge(
+            "refbank_station_last_contribution_timestamp_seconds",
+            "Acknowledgement time of the station's newest published contribution.",
+            ["part_type", "station"],
+            [
+                ([name, station.station_id], station.last_acknowledged_at)
+                for name, stations in self.stations.items()
+                for station in stations
+            ],
+        )
+        if self.status is not None:
+            yield from _collect_cluster(self.status)
+
+
+def encode_metrics(
+    status: ClusterStatus | None,
+    stations: Mapping[str, Sequence[StationStatus]],
+    *,
+    disk_free_ratio: float,
+    scoring_utilization: float,
+) -> bytes:
+    """Return the text exposition. `stations` is by part type."""
+    snapshot = _Snapshot(status, stations, disk_free_ratio, scoring_utilization)
+    return generate_latest() + generate_latest(snapshot)

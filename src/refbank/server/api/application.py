@@ -16,6 +16,7 @@ from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.internal import InternalApi
+from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     MemoryBudget,
@@ -111,7 +112,15 @@ async def _defer_continue(_: web.Request) -> None:
 
 
 def list_endpoints(node: Node) -> list[Endpoint]:
-    apis = (ScoreApi, ContributionApi, VersionApi, AdministrationApi, RestoreApi, InternalApi)
+    apis = (
+        ScoreApi,
+        ContributionApi,
+        VersionApi,
+        AdministrationApi,
+        RestoreApi,
+        MonitoringApi,
+        InternalApi,
+    )
     return [endpoint for api in apis for endpoint in api(node).list_endpoints()]
 
 

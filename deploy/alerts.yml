@@ -1,0 +1,86 @@
+# Prometheus alert rules for a scrape job named "refbank". docs/monitoring.md explains each alert.
+# Every voting node exports the cluster's state, so the rules aggregate over instances.
+groups:
+  - name: refbank
+    rules:
+      - alert: RefbankPublicationLate
+        expr: max by (part_type) (refbank_oldest_pending_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A contribution to {{ $labels.part_type }} is unpublished after 10 minutes"
+
+      - alert: RefbankPublicationDeadlineMissed
+        expr: max by (part_type) (refbank_oldest_pending_seconds) > 900
+        labels: {severity: critical}
+        annotations:
+          summary: "A contribution to {{ $labels.part_type }} has missed the 15-minute deadline"
+
+      - alert: RefbankNoQuorum
+        expr: max(refbank_quorum) == 0 or absent(refbank_quorum)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No majority of voting nodes answers; uploads and publishing wait"
+
+      - alert: RefbankStationSilent
+        expr: >-
+          time() - max by (part_type, station)
+          (refbank_station_last_contribution_timestamp_seconds) > 86400 < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.station }} has sent nothing to {{ $labels.part_type }} for a day"
+
+      - alert: RefbankScoringRefusals
+        expr: >-
+          sum(rate(refbank_requests_total{path=~".*scores", status=~"429|5.."}[5m]))
+          / sum(rate(refbank_requests_total{path=~".*scores"}[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nodes refuse {{ $value | humanizePercentage }} of the score requests"
+
+      - alert: RefbankUploadRefusals
+        expr: >-
+          sum(rate(refbank_requests_total{path="/v1/part-types/{part_type}/contributions",
+          status=~"429|5.."}[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes have refused uploads for 15 minutes; the stations keep them and retry"
+
+      - alert: RefbankScoringSlow
+        expr: max by (part_type) (refbank_scoring_p99_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 scoring latency of {{ $labels.part_type }} exceeds 100 ms"
+
+      - alert: RefbankNodeDown
+        expr: max by (node) (refbank_node_admitted) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is down or still catching up"
+
+      - alert: RefbankStorageRedundancyLost
+        expr: max by (group) (refbank_spare_storage_nodes) < 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Storage group {{ $labels.group }} cannot lose another node and keep a majority"
+
+      - alert: RefbankScoringRedundancyLost
+        expr: >-
+          max by (part_type) (refbank_live_replicas) < 2
+          and max by (part_type) (refbank_bank_version) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard of {{ $labels.part_type }} has {{ $value }} live replicas"
+
+      - alert: RefbankDiskFilling
+        expr: refbank_disk_free_ratio < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is more than 90% full"

@@ -1,0 +1,72 @@
+"""The Prometheus endpoint and the files of the read-only status page."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import shutil
+from importlib import resources
+
+from aiohttp import web
+
+from refbank.protocol.messages import StationStatus
+from refbank.server.api.routes import READERS, Endpoint
+from refbank.server.metrics import encode_metrics
+from refbank.server.node import Node
+
+_PAGE_FILES = {
+    "/": ("index.html", "text/html"),
+    "/dashboard.js": ("dashboard.js", "text/javascript"),
+    "/dashboard.css": ("dashboard.css", "text/css"),
+}
+_PAGE_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+        "frame-ancestors 'none'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+_METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+async def _get_page_file(name: str, content_type: str, _: web.Request) -> web.Response:
+    text = resources.files("refbank.server").joinpath("dashboard", name).read_text("utf-8")
+    return web.Response(text=text, content_type=content_type, headers=_PAGE_HEADERS)
+
+
+class MonitoringApi:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return [
+            Endpoint("GET", "/metrics", self.get_metrics, READERS),
+            *(
+                Endpoint("GET", path, functools.partial(_get_page_file, *file), READERS)
+                for path, file in _PAGE_FILES.items()
+            ),
+        ]
+
+    async def _list_stored_stations(self) -> dict[str, list[StationStatus]]:
+        node, stations = self._node, {}
+        for name, part_type in list(node.catalog.part_types.items()):
+            if part_type.group == node.peers.member.group:
+                history = (await node.archives.open_archive(name)).store.history
+                stations[name] = await asyncio.to_thread(history.list_stations)
+        return stations
+
+    async def get_metrics(self, _: web.Request) -> web.Response:
+        node = self._node
+        # A status calls every node, so only the few voting nodes export one.
+        is_voter = node.peers.member in node.catalog.list_voters()
+        status = await node.reporter.create_status() if is_voter else None
+        disk = shutil.disk_usage(node.config.data_directory)
+        body = await asyncio.to_thread(
+            encode_metrics,
+            status,
+            await self._list_stored_stations(),
+            disk_free_ratio=disk.free / disk.total,
+            scoring_utilization=node.scoring.executor.get_utilization(),
+        )
+        return web.Response(body=body, headers={"Content-Type": _METRICS_TYPE})

@@ -24,6 +24,9 @@ from refbank.testing.mixture import PROFILES, Mixture
 
 HELD_OUT_COUNT = 10_000
 MAX_SETTLING_ROUND_COUNT = 50
+# The greedy radius is recomputed when the input has grown by this factor. It grows with the
+# input, so the ratios in between are slightly overstated.
+REFERENCE_GROWTH = 1.2
 
 
 class PolicyClient(Client):
@@ -66,6 +69,26 @@ def compute_distances(bank, patches):
 
 def reduce_greedily(vectors, capacity):
     return vectors[select_greedy(vectors, min(capacity, len(vectors)))]
+
+
+def compute_radii(patches, banks):
+    """Yield each round's radius over all patches so far. `banks` holds (vectors, vector IDs)."""
+    pooled = patches.reshape(-1, patches.shape[-1])
+    distances, nearest_ids = np.full(len(pooled), np.inf), np.full(len(pooled), -1)
+    previous_ids = []
+    for index, (vectors, ids) in enumerate(banks):
+        count = (index + 1) * len(pooled) // len(patches)
+        is_stale = ~np.isin(nearest_ids[:count], ids)
+        distances[:count][is_stale] = np.inf
+        for is_patch, is_row in ((is_stale, ids >= 0), (~is_stale, ~np.isin(ids, previous_ids))):
+            if is_patch.any() and is_row.any():
+                rows = np.flatnonzero(is_patch)
+                found, row_indices = ExactIndex.build(vectors[is_row]).search(pooled[rows])
+                is_nearer = found < distances[rows]
+                distances[rows[is_nearer]] = found[is_nearer]
+                nearest_ids[rows[is_nearer]] = ids[is_row][row_indices[is_nearer]]
+        previous_ids = ids
+        yield distances[:count].max()
 
 
 class Fleet:
@@ -111,22 +134,24 @@ def measure_workload(client, part_type, workload, options):
             for station, batch in zip(fleet.stations, batches, strict=True):
                 station.add_approved_patches(batch)
             upload_counts.append(fleet.run_round())
-            banks.append(client.export_vectors(part_type))
+            banks.append((client.export_vectors(part_type), client.export_vector_ids(part_type)))
         settling_counts = []
         while len(settling_counts) < MAX_SETTLING_ROUND_COUNT and (count := fleet.run_round()):
             settling_counts.append(count)
 
-    ratios, plain_bank = [], np.empty((0, dimension), np.float32)
-    for index, bank in enumerate(banks):
+    ratios, plain_bank, reference_count = [], np.empty((0, dimension), np.float32), 0
+    for index, radius in enumerate(compute_radii(patches, banks)):
         pooled = patches[: index + 1].reshape(-1, dimension)
         new_patches = patches[index].reshape(-1, dimension)
         plain_bank = reduce_greedily(np.concatenate([plain_bank, new_patches]), capacity)
-        if len(bank) == capacity < len(pooled):
-            greedy_radius = compute_distances(reduce_greedily(pooled, capacity), pooled).max()
-            ratios.append(round(float(compute_distances(bank, pooled).max() / greedy_radius), 3))
+        if len(banks[index][0]) == capacity < len(pooled):
+            if len(pooled) > REFERENCE_GROWTH * reference_count or index == len(banks) - 1:
+                greedy_bank, reference_count = reduce_greedily(pooled, capacity), len(pooled)
+                greedy_radius = compute_distances(greedy_bank, pooled).max()
+            ratios.append(round(float(radius / greedy_radius), 3))
     final_banks = {
         "settled": client.export_vectors(part_type),
-        "greedy": reduce_greedily(pooled, capacity),
+        "greedy": greedy_bank,
         "plain_re_reduction": plain_bank,
         "random": pooled[np.random.default_rng(0).permutation(len(pooled))[:capacity]],
     }

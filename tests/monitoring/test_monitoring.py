@@ -89,7 +89,9 @@ class RenderedPage(HTMLParser):
             "--dump-dom",
             endpoint.replace("://", f"://reader:{token}@"),
         ]
-        self.feed(subprocess.run(command, capture_output=True, check=True, text=True).stdout)
+        process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert process.returncode == 0, process.stderr
+        self.feed(process.stdout)
 
     def handle_starttag(self, tag, attrs):
         self.elements.append((tag, dict(attrs)))

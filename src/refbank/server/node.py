@@ -57,12 +57,16 @@ class Node:
         self.archives = Archives(
             config.data_directory / "part-types", self.coordinator, self.transport
         )
-        self.admission = self._store and Admission(
-            config,
-            self.transport,
-            self._store,
-            self.catalog.list_members,
-            self.archives.repair_all_blobs,
+        self.admission = (
+            None
+            if self._store is None
+            else Admission(
+                config,
+                self.transport,
+                self._store,
+                self.catalog.list_members,
+                self.archives.repair_all_blobs,
+            )
         )
 
         placement = Placement(self.catalog, self.peers)

@@ -106,7 +106,12 @@ class Peers:
         return [m for m in members if (state := self.get_state(m)) and state.admitted]
 
     def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        self._record_state(heartbeat.state)
+        state, sender = heartbeat.state, self._catalog.members.get(heartbeat.state.node_id)
+        if sender is None or not self._is_direct_peer(sender):
+            self._record_state(state, time.monotonic())
+        elif self._get_direct_state(state.node_id):
+            # Only a reply shows that this node can call the peer, so its liveness is unchanged.
+            self._record_state(state, self._direct[state.node_id][1])
         relayed = {}
         if heartbeat.relay_cursor is not None:
             incarnation, count = heartbeat.relay_cursor
@@ -119,8 +124,8 @@ class Peers:
             relayed=relayed,
         )
 
-    def _record_state(self, state: NodeState) -> None:
-        self._direct[state.node_id] = (state, time.monotonic())
+    def _record_state(self, state: NodeState, contacted_at: float) -> None:
+        self._direct[state.node_id] = (state, contacted_at)
         self._update_table(state.node_id, state)
 
     def _update_table(self, node_id: str, state: NodeState | None) -> None:
@@ -149,7 +154,7 @@ class Peers:
             )
         except RefbankError:
             return
-        self._record_state(reply.state)
+        self._record_state(reply.state, time.monotonic())
         self._catalog.apply_update(reply.catalog)
         if is_relay and member.node_id == self._relay_id:
             if reply.relay_cursor[0] != self._relay_cursor[0]:

@@ -32,6 +32,8 @@ class PendingWork:
     tail_revision: int = 0
     tail_read_at: float = 0.0
     admitted_row_count: int = 0  # by this node since `tail` was read
+    retry_seconds: float = 0.0  # the delay after this node's last failed merge
+    retry_at: float = 0.0
     lease: Record | None = None
     lease_changed_at: float = field(default_factory=time.monotonic)
 

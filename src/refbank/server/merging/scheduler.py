@@ -18,7 +18,8 @@ from refbank.server.merging.publication import MergeServices, Publication
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
 _RANK_DELAY_SECONDS = 2.0
-_FAILURE_DELAY_SECONDS = 5.0
+_MIN_RETRY_SECONDS = 5.0
+_MAX_RETRY_SECONDS = 120.0
 
 
 def compute_start_time(work: PendingWork, part_type: PartType) -> float:
@@ -38,10 +39,12 @@ class MergeScheduler:
     def _should_start(self, name: str, work: PendingWork) -> bool:
         """The preferred node starts first, since its worker has the bank cached."""
         own, part_type = self._peers.member, self._catalog.part_types[name]
-        candidates = rank_members(
-            self._peers.list_admitted(self._catalog.list_group(part_type.group)), name
-        )
-        if own not in candidates or self._services.workers.is_full:
+        group = self._catalog.list_group(part_type.group)
+        candidates = rank_members(self._peers.list_admitted(group), name)
+        has_majority = 2 * len(candidates) > len(group)
+        if own not in candidates or not has_majority or self._services.workers.is_full:
+            return False
+        if time.monotonic() < work.retry_at:
             return False
         delay_seconds = _RANK_DELAY_SECONDS * candidates.index(own)
         if work.lease is None:
@@ -80,5 +83,9 @@ class MergeScheduler:
             merge.cancel()
             renewal.cancel()
             await lease.release()
-            if has_failed:  # Lets the next node try, in case the fault is local.
-                await asyncio.sleep(_FAILURE_DELAY_SECONDS)
+            if has_failed:
+                # The fault may be local. The delay grows until it leaves every other node a turn.
+                work.retry_seconds = min(
+                    2 * work.retry_seconds or _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS
+                )
+                work.retry_at = time.monotonic() + work.retry_seconds

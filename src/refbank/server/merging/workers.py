@@ -17,7 +17,8 @@ import psutil
 from refbank.errors import UnavailableError
 
 _IDLE_SECONDS = 90.0
-_STALL_TIMEOUT_SECONDS = 30.0
+_MAX_STOPPED_SECONDS = 5
+_MAX_BLOCKED_SECONDS = 180  # without CPU time, as on a hung disk
 _MEMORY_BYTES_PER_WORKER = 6 * 2**30
 
 
@@ -39,10 +40,19 @@ class _Worker:
 
     async def kill_when_stalled(self) -> None:
         """A frozen worker must not keep its node's lease alive."""
-        process, previous = psutil.Process(self.process.pid), None
-        while (cpu_seconds := sum(process.cpu_times()[:2])) != previous:
-            previous = cpu_seconds
-            await asyncio.sleep(_STALL_TIMEOUT_SECONDS)
+        idle_seconds, active_cpu_seconds = 0, 0.0
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(self.process.pid)
+            while idle_seconds < _MAX_BLOCKED_SECONDS:
+                await asyncio.sleep(1.0)
+                idle_seconds += 1
+                if (cpu_seconds := sum(process.cpu_times()[:2])) > active_cpu_seconds + 0.05:
+                    idle_seconds, active_cpu_seconds = 0, cpu_seconds
+                if (
+                    idle_seconds > _MAX_STOPPED_SECONDS
+                    and process.status() == psutil.STATUS_STOPPED
+                ):
+                    break
         self.kill()
 
 

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection
+
 import msgspec
 
+from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
@@ -29,22 +32,27 @@ class Placement:
         central_sites = {member.site for member in members if member.group is not None}
         return {m: CENTRAL_POOL if m.site in central_sites else m.site for m in members}
 
-    def _list_hosts(self, pool: str) -> list[Host]:
+    def _list_hosts(self, pool: str, excluded: Collection[Member]) -> list[Host]:
         hosts = [
             Host(member, state.core_count, state.shard_memory_bytes)
             for member, member_pool in self.get_pools().items()
-            if member_pool == pool and (state := self._peers.get_state(member)) and state.can_score
+            if member_pool == pool
+            and member not in excluded
+            and (state := self._peers.get_state(member))
+            and state.can_score
         ]
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts
 
-    def get_plan(self, pool: str, draft: Manifest | None = None) -> dict[str, Assignment]:
+    def get_plan(
+        self, pool: str, draft: Manifest | None = None, excluded: Collection[Member] = ()
+    ) -> dict[str, Assignment]:
         """Return the current plan, or the plan that will hold once `draft` is committed."""
         row_counts = {name: head.row_count for name, head in self._catalog.heads.items()}
         if draft is not None:
             row_counts[draft.part_type] = draft.row_count
         demands = self._catalog.demands
-        hosts = self._list_hosts(pool)
+        hosts = self._list_hosts(pool, excluded)
         pool_demands = [
             Demand(
                 part_type,
@@ -97,20 +105,35 @@ class Placement:
 
     async def stage_version(self, draft: Manifest) -> None:
         """Load a draft on the replicas, so that it is scoreable the moment it is committed."""
-        name = draft.part_type
-        replicas, central = self.get_replicas(name, draft), self.get_plan(CENTRAL_POOL, draft)[name]
-        required = {shard for shards in central.values() for shard in shards}
+        name, failed = draft.part_type, set[Member]()
 
         async def stage_on_member(member: Member) -> None:
             request = StageRequest(digest=draft.digest, shards=replicas[member])
             path = f"/internal/part-types/{name}/staged"
-            await self._peers.call_peer(member, "PUT", path, message=request)
+            try:
+                await self._peers.call_peer(member, "PUT", path, message=request)
+            except (RefbankError, OSError):
+                failed.add(member)
+                raise
 
-        await call_until_enough(
-            self._peers,
-            "staging",
-            list(replicas),
-            stage_on_member,
-            lambda staged: required <= {shard for m in staged for shard in central.get(m, ())},
-            replicas,
-        )
+        def covers_all_shards(staged: list[Member]) -> bool:
+            return required <= {shard for member in staged for shard in central.get(member, ())}
+
+        # A replica that sends heartbeats can still be unreachable from here, or unable to load.
+        central = self.get_plan(CENTRAL_POOL, draft)[name]
+        required = {shard for shards in central.values() for shard in shards}
+        replicas = self.get_replicas(name, draft)
+        while True:
+            try:
+                return await call_until_enough(
+                    self._peers,
+                    "staging",
+                    [*replicas],
+                    stage_on_member,
+                    covers_all_shards,
+                    replicas,
+                )
+            except UnavailableError:
+                replicas = central = self.get_plan(CENTRAL_POOL, draft, failed)[name]
+                if not central:
+                    raise

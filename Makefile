@@ -8,12 +8,12 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test lint install etcd clean
+.PHONY: demo test lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
 
-test: lint etcd
+test: lint etcd chromium
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test
@@ -25,6 +25,9 @@ install: .venv/installed
 
 etcd:
 	@scripts/provide-etcd .tools
+
+chromium:
+	@scripts/provide-chromium .tools
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and \

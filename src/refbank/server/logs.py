@@ -6,6 +6,7 @@ import logging
 from datetime import UTC, datetime
 
 import msgspec
+from aiohttp.http import HttpProcessingError
 
 
 class JsonFormatter(logging.Formatter):
@@ -23,7 +24,10 @@ class JsonFormatter(logging.Formatter):
             "message": record.getMessage(),
             **msgspec.to_builtins(getattr(record, "fields", {})),
         }
-        if record.exc_info:
+        if record.exc_info and isinstance(record.exc_info[1], HttpProcessingError):
+            # Its text quotes the malformed line, which may be the Authorization header.
+            entry["error"] = "malformed HTTP request"
+        elif record.exc_info:
             entry["traceback"] = self.formatException(record.exc_info)
         return msgspec.json.encode(entry).decode()
 

@@ -12,16 +12,18 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
 import psutil
 
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.files import create_directory
+from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
 
@@ -164,20 +166,32 @@ class NodeProcess:
             self._process.wait()
         self._process = None
 
-    def is_ready(self) -> bool:
-        """Return whether `GET /health` answers 200."""
+    def _read_path(self, path: str, headers: Mapping[str, str]) -> bytes | None:
+        """Return the response body, or None unless the node answers 200."""
         url = urlsplit(self.member.url)
         connection = HTTPConnection(url.netloc, timeout=2.0)
         if url.scheme == "https":
             context = ssl.create_default_context(cafile=self._ca_certificate_path)
             connection = HTTPSConnection(url.netloc, timeout=2.0, context=context)
         try:
-            connection.request("GET", "/health")
-            return connection.getresponse().status == 200
+            connection.request("GET", path, headers=headers)
+            response = connection.getresponse()
+            return response.read() if response.status == 200 else None
         except (OSError, HTTPException):
-            return False
+            return None
         finally:
             connection.close()
+
+    def is_healthy(self) -> bool:
+        """Return whether the node answers requests, which needs no quorum."""
+        return self._read_path("/health", {}) is not None
+
+    def is_admitted(self) -> bool:
+        """Return whether the node is healthy and also counts toward majorities."""
+        secret = read_node_config(self.config_path).read_secret()
+        token = issue_credential(secret, "node", self.member.node_id).token
+        state = self._read_path("/internal/state", {"Authorization": f"Bearer {token}"})
+        return state is not None and msgspec.json.decode(state)["admitted"] and self.is_healthy()
 
     def create_error(self, problem: str) -> UnavailableError:
         lines = self.log_path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:]
@@ -186,16 +200,18 @@ class NodeProcess:
 
 
 def wait_until_ready(
-    nodes: Sequence[NodeProcess], timeout_seconds: float = STARTUP_TIMEOUT_SECONDS
+    nodes: Sequence[NodeProcess],
+    is_ready: Callable[[NodeProcess], bool] = NodeProcess.is_admitted,
+    timeout_seconds: float = STARTUP_TIMEOUT_SECONDS,
 ) -> None:
-    """Wait until every node is healthy. Raise with a node's log as soon as that node exits."""
+    """Wait until every node is ready. Raise with a node's log as soon as that node exits."""
     deadline = time.monotonic() + timeout_seconds
     for node in nodes:
         while True:
             for other_node in nodes:
                 if not other_node.is_running:
                     raise other_node.create_error("exited")
-            if node.is_ready():
+            if is_ready(node):
                 break
             if time.monotonic() > deadline:
                 raise node.create_error(f"is not ready after timeout_seconds={timeout_seconds:g}")

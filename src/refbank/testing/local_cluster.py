@@ -44,7 +44,7 @@ def _get_for_node(option: PerNode[T], index: int) -> T:
 
 
 class LocalCluster:
-    """Entering the context starts all nodes and waits for them; leaving it kills them.
+    """Entering starts all nodes and waits until they are admitted; leaving it kills them.
 
     If `directory` already holds a cluster, that one is reopened with its own topology, ports and
     data. No node outlives this process, even if this process is killed.
@@ -99,7 +99,7 @@ class LocalCluster:
         try:
             for index in range(self.node_count):
                 self.start_node(index)
-            self.wait_until_ready()
+            wait_until_ready(self._nodes)
         except BaseException:
             self.close()
             raise
@@ -194,7 +194,8 @@ class LocalCluster:
         """Wait until the given nodes, by default all started ones, pass their health check."""
         if indices is None:
             indices = [index for index, node in enumerate(self._nodes) if node.process_id]
-        wait_until_ready([self._nodes[index] for index in indices], timeout_seconds)
+        nodes = [self._nodes[index] for index in indices]
+        wait_until_ready(nodes, NodeProcess.is_healthy, timeout_seconds)
 
     def kill_node(self, index: int) -> None:
         """Send SIGKILL to the node and its children, and wait until they have exited."""

@@ -1,0 +1,293 @@
+"""Writes src/refbank/server/openapi.json. Run it after changing a route or a message.
+
+Paths, roles and body limits come from the server's routes, and schemas from its message types.
+"""
+
+import json
+import re
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from refbank import errors
+from refbank.deployment.cluster_directory import ClusterDirectory
+from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
+from refbank.protocol import ledger, messages
+from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
+from refbank.server.api import contributions, scores, versions
+from refbank.server.api.application import list_endpoints
+from refbank.server.api.requests import BINARY_TYPE
+from refbank.server.api.routes import NODES, Endpoint
+from refbank.server.config import read_node_config
+from refbank.server.node import Node
+
+OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/server/openapi.json"
+JSON_TYPE = "application/json"
+
+
+class Scores(msgspec.Struct):
+    """One entry for each patch. With top_count, the other patches have null and -1."""
+
+    version: int
+    digest: str
+    distances: list[float | None]
+    vector_ids: list[int]
+
+
+class Health(msgspec.Struct):
+    status: Literal["ready"]
+
+
+@dataclass(frozen=True)
+class Content:
+    """A body that is not JSON."""
+
+    description: str
+    media_type: str = BINARY_TYPE
+
+
+@dataclass(frozen=True)
+class Operation:
+    summary: str
+    response: Any  # a message type, Content, or a tuple of both
+    body: Any = None
+    query: Any = None
+
+
+VECTORS = Content("A .npy array of real numbers whose last axis is the feature dimension.")
+VECTOR_IDS = Content("A .npy array of ascending int64 vector IDs.")
+RECORDS = Content("A .npy record array with the fields distance (<f4) and vector_id (<i8).")
+PAGE = f"at most {DOWNLOAD_PAGE_BYTES} bytes"
+
+# By the name of the handler, which is also the operation ID.
+OPERATIONS = {
+    "score_bank": Operation(
+        "Return each patch's exact nearest distance within one version.",
+        (RECORDS, Scores),
+        VECTORS,
+        scores.PublicQuery,
+    ),
+    "score_shards": Operation(
+        "Score on some of this node's shards; for clients that fan out by themselves.",
+        Content("A .npy record array with the fields distance (<f8) and vector_id (<i8)."),
+        Content("A .npy array of patches, then bound_count little-endian float64 upper bounds."),
+        scores.ShardQuery,
+    ),
+    "get_route": Operation("List the nodes that have the shards loaded.", messages.Route),
+    "submit_contribution": Operation(
+        "Store a summary durably. A resend returns the original receipt.",
+        ledger.Receipt,
+        VECTORS,
+        ledger.ContributionQuery,
+    ),
+    "get_contribution": Operation(
+        "Read a contribution's record, optionally waiting for its version.",
+        ledger.ContributionRecord,
+        query=contributions.WaitQuery,
+    ),
+    "retract_contribution": Operation(
+        "Exclude a contribution's vectors from all later versions.",
+        ledger.ContributionRecord,
+        messages.RetractionRequest,
+    ),
+    "trace_vector": Operation("Find the contribution of a vector.", ledger.ContributionRecord),
+    "list_stations": Operation("List each station's activity.", list[messages.StationStatus]),
+    "list_manifests": Operation(
+        "List the newest manifests, newest first.", list[Manifest], query=versions.ListQuery
+    ),
+    "get_head": Operation("Read the newest manifest from a quorum.", Manifest),
+    "get_manifest": Operation("Read a manifest. Its digest is the BLAKE3 of the body.", Manifest),
+    "get_router": Operation("Read a version's router.", Content("The encoded router.")),
+    "list_contributions": Operation(
+        f"List up to {PAGE_SIZE} of a version's contributions, in ledger order.",
+        list[ledger.ContributionRecord],
+        query=versions.LedgerQuery,
+    ),
+    "export_vectors": Operation(
+        "Read one page of a version's rows, by ascending vector ID.",
+        Content(f"A float32 .npy array with {PAGE} of rows; empty past the last row."),
+        query=versions.PageQuery,
+    ),
+    "export_vector_ids": Operation("Read the IDs of a version's rows.", VECTOR_IDS),
+    "list_removed_ids": Operation(
+        "List the rows removed after after_version, up to this version.",
+        VECTOR_IDS,
+        query=versions.RemovalQuery,
+    ),
+    "read_blob": Operation(
+        "Read one page of a stored blob.",
+        Content(f"The bytes from offset, {PAGE}."),
+        query=versions.PageQuery,
+    ),
+    "list_part_types": Operation("List the part types.", list[messages.PartType]),
+    "get_part_type": Operation("Read a part type.", messages.PartType),
+    "create_part_type": Operation(
+        "Create a part type, or return it if it exists with the same parameters.",
+        messages.PartType,
+        messages.PartTypeRequest,
+    ),
+    "configure_part_type": Operation(
+        "Replace a part type's settings.", messages.PartType, messages.PartTypeSettings
+    ),
+    "get_status": Operation("Read the state of nodes and part types.", messages.ClusterStatus),
+    "get_metrics": Operation(
+        "Read this node's metrics.", Content("Prometheus text.", "text/plain")
+    ),
+    "list_credentials": Operation("List the issued credentials.", list[messages.Credential]),
+    "create_credential": Operation(
+        "Issue a token.", messages.IssuedCredential, messages.CredentialRequest
+    ),
+    "revoke_credential": Operation("Revoke a credential.", messages.Credential),
+    "add_member": Operation("Add a node.", list[messages.Member], messages.Member),
+    "remove_member": Operation("Remove a node.", list[messages.Member]),
+    "begin_restore": Operation("Begin a restore; return the lowest new version number.", int),
+    "find_missing_blobs": Operation("Return the digests still to upload.", list[str], list[str]),
+    "store_blob": Operation("Store a blob and return its digest.", str, Content("Any bytes.")),
+    "join_blobs": Operation("Concatenate stored blobs; return the digest.", str, list[str]),
+    "restore_head": Operation("Make an uploaded manifest the head; return its version.", int),
+}
+
+PARAMETER_DESCRIPTIONS = {
+    "version": "Exactly this version.",
+    "min_version": "The client's floor: the highest version that it has seen.",
+    "top_count": "Compute only this many of the largest distances.",
+    "extractor_id": "Refused if it differs from the part type's.",
+    "sequence": "With part_type and station_id, the identity of the contribution.",
+    "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row.",
+    "after_vector_id": "The first_vector_id of the previous page's last record.",
+}
+ERROR_TYPES = (
+    errors.InvalidInputError,
+    errors.AuthenticationError,
+    errors.NotFoundError,
+    errors.ConflictError,
+    errors.OverloadedError,
+    errors.UnavailableError,
+)
+
+
+class DocumentBuilder:
+    def __init__(self) -> None:
+        self.schemas: dict[str, Any] = {}
+
+    def create_schema(self, message_type: Any) -> dict[str, Any]:
+        (schema,), components = msgspec.json.schema_components(
+            [message_type], ref_template="#/components/schemas/{name}"
+        )
+        self.schemas |= components
+        return schema
+
+    def create_content(self, body_types: Any) -> dict[str, Any]:
+        content = {}
+        for body_type in body_types if isinstance(body_types, tuple) else [body_types]:
+            if isinstance(body_type, Content):
+                content[body_type.media_type] = {"schema": {"description": body_type.description}}
+            else:
+                content[JSON_TYPE] = {"schema": self.create_schema(body_type)}
+        return content
+
+    def create_parameters(self, path: str, query_type: Any) -> list[dict[str, Any]]:
+        parameters = [
+            {
+                "name": name,
+                "in": "path",
+                "required": True,
+                "schema": {"type": "integer" if name in ("version", "vector_id") else "string"},
+            }
+            for name in re.findall(r"\{(\w+)\}", path)
+        ]
+        for field in msgspec.structs.fields(query_type) if query_type else ():
+            schema = self.create_schema(field.type)
+            (schema,) = (s for s in schema.get("anyOf", [schema]) if s != {"type": "null"})
+            if not field.required and field.default is not None:
+                schema["default"] = field.default
+            parameter = {"name": field.name, "in": "query", "required": field.required}
+            if field.name in PARAMETER_DESCRIPTIONS:
+                parameter["description"] = PARAMETER_DESCRIPTIONS[field.name]
+            parameters.append({**parameter, "schema": schema})
+        return parameters
+
+    def create_operation(self, endpoint: Endpoint) -> dict[str, Any]:
+        name = endpoint.handler.__name__
+        operation = OPERATIONS[name]
+        success = {"description": "Success.", "content": self.create_content(operation.response)}
+        if name.startswith("score_"):
+            success["headers"] = {
+                VERSION_HEADER: {"required": True, "schema": {"type": "integer"}},
+                DIGEST_HEADER: {"required": True, "schema": {"type": "string"}},
+            }
+        result = {
+            "operationId": name,
+            "summary": operation.summary,
+            "x-roles": sorted(endpoint.roles - NODES),
+            "parameters": self.create_parameters(endpoint.path, operation.query),
+            "responses": {"200": success, "default": {"$ref": "#/components/responses/Error"}},
+        }
+        if operation.body is not None:
+            result["requestBody"] = {
+                "description": f"At most {endpoint.max_body_bytes} bytes.",
+                "required": True,
+                "content": self.create_content(operation.body),
+            }
+        return result
+
+
+def list_public_endpoints() -> list[Endpoint]:
+    """Return all routes but those between nodes and the files of the status page."""
+    with tempfile.TemporaryDirectory() as path:
+        directory = ClusterDirectory(path)
+        directory.create_cluster(create_members([NodeSpec()], metadata="etcd"), "etcd")
+        node = Node(read_node_config(directory.get_config_path("node-0")))
+        return [e for e in list_endpoints(node) if e.path.startswith(("/v1/", "/metrics"))]
+
+
+def create_document() -> dict[str, Any]:
+    builder = DocumentBuilder()
+    health = {
+        "operationId": "get_health",
+        "summary": "Succeed if this node is ready.",
+        "security": [],
+        "responses": {
+            "200": {"description": "Success.", "content": builder.create_content(Health)},
+            "default": {"$ref": "#/components/responses/Error"},
+        },
+    }
+    paths: dict[str, Any] = {"/health": {"get": health}}
+    for endpoint in list_public_endpoints():
+        operations = paths.setdefault(endpoint.path, {})
+        operations[endpoint.method.lower()] = builder.create_operation(endpoint)
+    error_response = {
+        "description": "\n".join(f"- {e.http_status} `{e.code}`: {e.__doc__}" for e in ERROR_TYPES),
+        "content": builder.create_content(messages.ErrorResponse),
+    }
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "refbank",
+            "version": "1",
+            "description": "Any node answers any request. x-roles lists the roles that may call "
+            "an operation. Times are Unix seconds, and digests are BLAKE3 in hexadecimal.",
+        },
+        "servers": [
+            {
+                "url": "{node_url}",
+                "variables": {"node_url": {"default": f"https://localhost:{DEFAULT_PORT}"}},
+            }
+        ],
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+            "responses": {"Error": error_response},
+            "schemas": dict(sorted(builder.schemas.items())),
+        },
+    }
+
+
+if __name__ == "__main__":
+    OUTPUT_PATH.write_text(json.dumps(create_document(), indent=1) + "\n")

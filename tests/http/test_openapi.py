@@ -1,0 +1,151 @@
+import json
+import os
+import runpy
+import shutil
+import subprocess
+from pathlib import Path
+from urllib.parse import urlencode
+
+import jsonschema
+import numpy as np
+import openapi_spec_validator
+import pytest
+
+from refbank.testing import LocalCluster, NodeSpec
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+
+
+class ApiCaller:
+    """Builds requests from the OpenAPI document alone, and checks each answer against it."""
+
+    def __init__(self, openapi, send_request):
+        self._components, self._send_request = openapi["components"], send_request
+        self.operations = {
+            operation["operationId"]: (method.upper(), path, operation)
+            for path, operations in openapi["paths"].items()
+            for method, operation in operations.items()
+        }
+        self.succeeded_ids = set()
+
+    def _validate(self, value, schema):
+        jsonschema.validate(value, {**schema, "components": self._components})
+
+    def call_operation(self, operation_id, body=None, *, expected_status=200, **arguments):
+        method, path, operation = self.operations[operation_id]
+        parameters = {parameter["name"]: parameter for parameter in operation.get("parameters", [])}
+        assert all(name in arguments for name, p in parameters.items() if p["required"])
+        for name, value in arguments.items():
+            self._validate(value, parameters[name]["schema"])
+        assert (body is not None) == ("requestBody" in operation)
+        if body is not None and not isinstance(body, bytes):
+            self._validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
+            body = json.dumps(body)
+        query = {name: v for name, v in arguments.items() if parameters[name]["in"] == "query"}
+        response = self._send_request(
+            method, f"{path.format(**arguments)}?{urlencode(query)}", body
+        )
+        assert response.status == expected_status, (operation_id, response.body)
+
+        described = self._components["responses"]["Error"]
+        if response.status == 200:
+            described = operation["responses"]["200"]
+            self.succeeded_ids.add(operation_id)
+        assert all(name in response.headers for name in described.get("headers", {}))
+        media_type = response.headers.get_content_type()
+        schema = described["content"][media_type]["schema"]
+        if media_type != "application/json":
+            return response.body
+        self._validate(response.decode_json(), schema)
+        return response.decode_json()
+
+
+def test_file_is_valid_and_matches_the_routes(openapi):
+    openapi_spec_validator.validate(openapi)
+    script = runpy.run_path(str(ROOT_DIRECTORY / "scripts" / "generate_openapi.py"))
+    expected = json.loads(json.dumps(script["create_document"]()))
+    assert openapi == expected, "run scripts/generate_openapi.py"
+
+
+def test_every_operation_answers_as_described(
+    openapi, send_request, shared_cluster, admin_client, create_rows, encode_npy
+):
+    api = ApiCaller(openapi, send_request)
+    call, door, body = api.call_operation, {"part_type": "door"}, encode_npy(create_rows(50, 0))
+    for operation_id, (method, path, _) in api.operations.items():
+        if method == "GET" and "{" not in path:
+            call(operation_id)
+    call("get_part_type", **door, expected_status=404)
+    call("create_part_type", {"dimension": 16, "capacity": 20}, **door)
+    call("configure_part_type", {"replica_count": 4}, **door)
+    for sequence in (1, 2):
+        rows = encode_npy(create_rows(50, sequence))
+        receipt = call("submit_contribution", rows, **door, station_id="s1", sequence=sequence)
+        contribution = {**door, "contribution_id": receipt["contribution_id"]}
+        while not call("get_contribution", **contribution, wait_until="published")["version"]:
+            pass
+    call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
+    for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
+        call(operation_id, **door)
+    for operation_id in (
+        "get_manifest",
+        "get_router",
+        "list_contributions",
+        "export_vectors",
+        "export_vector_ids",
+    ):
+        call(operation_id, **door, version=2)
+    call("list_removed_ids", **door, version=2, after_version=1)
+    call("trace_vector", **door, vector_id=60)
+    call("score_bank", body, **door, min_version=2)
+    call("score_bank", body, **door, format="json", top_count=3)
+    call("score_shards", body, **door, shards="0,1", min_version=2)
+    call("read_blob", **door, digest=call("list_manifests", **door, limit=1)[0]["ledger"])
+    call("retract_contribution", {"reason": "test"}, **contribution)
+    call("get_status")
+
+    issued = call("create_credential", {"role": "reader", "subject": "engineer"})
+    call("revoke_credential", credential_id=issued["credential"]["credential_id"])
+    call("list_credentials")
+    index = shared_cluster.add_node_bundle(NodeSpec(storage=False))
+    member = shared_cluster.members[index]
+    message = {"node_id": member.node_id, "url": member.url, "group": None, "voting": False}
+    call("add_member", message, node_id=member.node_id)
+    call("remove_member", node_id=member.node_id)
+
+    call("begin_restore")
+    call("create_part_type", {"dimension": 16}, part_type="restored")
+    digest = call("store_blob", b"page", part_type="restored")
+    assert call("find_missing_blobs", [digest], part_type="restored") == []
+    call("join_blobs", [digest, digest], part_type="restored")
+    call("restore_head", **door, digest=admin_client.get_manifest("door", 2).digest)
+    assert api.succeeded_ids == api.operations.keys()
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_curl_station_over_tls(tmp_path, create_rows):
+    summary, part = create_rows(100, 0), create_rows(20, 1)
+    np.save(tmp_path / "summary.npy", summary)
+    np.save(tmp_path / "part.npy", part)
+    with LocalCluster(tmp_path / "cluster", 1, tls=True) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", 16)
+        environment = os.environ | {
+            "REFBANK_TOKEN": client.create_credential("station", "s1").token,
+            "CURL_CA_BUNDLE": str(cluster.ca_certificate),
+            "no_proxy": "*",
+        }
+
+        def run_station(station_id):
+            script = ROOT_DIRECTORY / "examples" / "station.sh"
+            arguments = [cluster.endpoints[0], "door", station_id, "1", "summary.npy", "part.npy"]
+            return subprocess.run(
+                [script, *arguments], cwd=tmp_path, env=environment, capture_output=True, text=True
+            )
+
+        results, refused = [run_station("s1") for _ in range(2)], run_station("s2")
+    score = np.linalg.norm(part[:, None].astype(float) - summary, axis=2).min(axis=1).max()
+    for result in results:
+        assert result.returncode == 0, result.stderr
+        assert json.loads(result.stdout) == {"version": 1, "score": pytest.approx(score, rel=1e-6)}
+    assert refused.returncode != 0 and "may not contribute" in refused.stderr

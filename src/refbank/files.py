@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from blake3 import blake3
+
+from refbank.errors import InvalidInputError
 
 
 def sync_file(path: Path) -> None:
@@ -27,6 +32,21 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create a node's data directory, and hold its exclusive lock."""
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInputError(f"another node is using data_directory={directory}") from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 class AtomicFile:

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from refbank.cli import members as member_commands
 from refbank.cli.options import DEFAULT_CONFIG, DEFAULT_DIRECTORY, DirectoryOption, JsonOption
 from refbank.cli.output import create_progress, print_json, print_table
 from refbank.deployment.cluster_directory import ClusterDirectory
@@ -28,6 +29,7 @@ from refbank.protocol.config_files import read_config_file
 DEFAULT_NODE_COUNT = 3
 
 application = typer.Typer()
+application.add_typer(member_commands.application)
 
 TlsOption = Annotated[bool, typer.Option("--tls", help="Use HTTPS on loopback too.")]
 

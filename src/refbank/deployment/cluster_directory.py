@@ -130,6 +130,12 @@ class ClusterDirectory:
         members = [member for member in description.members if member.node_id != node_id]
         self._write_description(members, description.metadata)
 
+    def update_client_endpoints(self) -> None:
+        """Make the administrator's client configuration list the current members."""
+        config = msgspec.toml.decode(self.client_config_path.read_bytes())
+        endpoints = [member.url for member in self.read_description().members]
+        write_config_file(self.client_config_path, {**config, "endpoints": endpoints})
+
     def update_node_config(self, node_id: str, overrides: Mapping[str, object]) -> None:
         """Set fields of a node's configuration; None restores a field's default."""
         path = self.get_config_path(node_id)

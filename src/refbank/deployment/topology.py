@@ -13,13 +13,12 @@ import msgspec
 from msgspec import Meta
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.limits import validate_name
+from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member
 
 MetadataKind = Literal["sqlite", "etcd"]
 
 DEFAULT_PORT = 7700
-MAX_VOTER_COUNT = 7
 _VOTER_COUNT_OF_LARGE_CLUSTER = 5
 _HOST_NAME_PATTERN = re.compile(r"(?=.{1,253}$)(?![0-9.]+$)[\w][\w-]*(\.[\w-]+)*", re.ASCII)
 

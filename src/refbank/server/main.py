@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import ctypes
-import fcntl
 import gc
 import os
 import platform
@@ -21,8 +20,7 @@ import uvloop
 from aiohttp import web
 from threadpoolctl import threadpool_limits
 
-from refbank.errors import InvalidInputError
-from refbank.files import create_directory
+from refbank.files import lock_directory
 from refbank.server.api.application import create_application
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.server.logs import configure_logging
@@ -46,15 +44,6 @@ def _configure_process() -> None:
         libc.mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
     # A scoring thread needs the GIL between kernels; the default would make it wait 5 ms.
     sys.setswitchinterval(0.0005)
-
-
-def _lock_data_directory(directory: Path) -> None:
-    """Hold an exclusive lock until this process exits."""
-    create_directory(directory)
-    try:
-        fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InvalidInputError(f"another node is using data_directory={directory}") from None
 
 
 async def _serve(config: NodeConfig) -> None:
@@ -96,8 +85,8 @@ def run_node(config_path: Path) -> None:
     config = read_node_config(config_path)
     configure_logging(config.node_id)
     _configure_process()
-    _lock_data_directory(config.data_directory)
-    uvloop.run(_serve(config))
+    with lock_directory(config.data_directory):
+        uvloop.run(_serve(config))
 
 
 if __name__ == "__main__":

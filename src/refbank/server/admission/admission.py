@@ -39,19 +39,16 @@ from refbank.server.admission.stores import (
 )
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_epoch
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.storage.etcd_client import EtcdClient
-from refbank.storage.metadata import MetadataStore, TransactionResult
+from refbank.storage.metadata import MetadataStore
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
-
-
-def _decode_epoch(result: TransactionResult) -> int:
-    return int(result.records[keys.EPOCH].value) if keys.EPOCH in result.records else 0
 
 
 class Admission:
@@ -187,9 +184,9 @@ class Admission:
         """Refuse a deleted or restored metadata file, which would reissue version numbers."""
         state, result = self._state_file.state, await self._metadata.transact(reads=[keys.EPOCH])
         assert state.progress is not None
-        if _decode_epoch(result) > state.progress.epoch:
+        if (epoch := decode_epoch(result.records)) > state.progress.epoch:
             raise StaleDiskError("the metadata file was recovered after this node last ran")
-        if (_decode_epoch(result), result.revision) < (state.progress.epoch, state.sqlite_revision):
+        if (epoch, result.revision) < (state.progress.epoch, state.sqlite_revision):
             raise UnavailableError(
                 f"sqlite_file={self._config.sqlite_file} has revision={result.revision}, but this "
                 f"node has seen revision={state.sqlite_revision}; run `refbank cluster recover`"
@@ -242,7 +239,7 @@ class Admission:
             puts={keys.PROBES + self._config.node_id: b""}, reads=[keys.EPOCH]
         )
         origin = await self._etcd_member.replace_member() if self._etcd_member else None
-        progress = Progress(generation=(_decode_epoch(result), result.revision))
+        progress = Progress(generation=(decode_epoch(result.records), result.revision))
         await self._state_file.update_state(
             progress=progress.advance_counter(secrets.token_hex(6)),
             etcd_origin=origin,

@@ -98,13 +98,13 @@ class EtcdProcess:
         self._process, self.client_port = process, client_port
         self._output: collections.deque[str] = collections.deque(maxlen=_MAX_LOGGED_LINE_COUNT)
         self._has_environment_error = False
-        self._url = f"https://{LOOPBACK_HOST}:{client_port}"
-        self._client = EtcdClient(lambda: [self._url], create_ssl_context(config))
+        self.client_url = f"https://{LOOPBACK_HOST}:{client_port}"
+        self._client = EtcdClient(lambda: [self.client_url], create_ssl_context(config))
 
     async def post_request(
         self, path: str, body: Json, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> Json:
-        return await self._client.post_request(self._url, path, body, timeout_seconds)
+        return await self._client.post_request(self.client_url, path, body, timeout_seconds)
 
     async def wait_for_exit(self) -> bool:
         """Consume etcd's output until it exits. Return whether its data may be the cause."""

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
+from refbank.protocol.limits import MAX_VOTER_COUNT
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
 from refbank.server.admission.etcd_cluster import EtcdCluster
@@ -17,7 +18,6 @@ from refbank.server.admission.stores import GetMembers, is_voter
 from refbank.server.cluster import keys
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
-MAX_VOTER_COUNT = 7
 REPAIR_PATH = "/internal/admission/repair"
 _REPAIR_TIMEOUT_SECONDS = 600.0
 

@@ -46,6 +46,10 @@ def decode_first_version(records: Mapping[str, Record]) -> int:
     return int(records[keys.FIRST_VERSION].value) if keys.FIRST_VERSION in records else 1
 
 
+def decode_epoch(records: Mapping[str, Record]) -> int:
+    return int(records[keys.EPOCH].value) if keys.EPOCH in records else 0
+
+
 class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     """The records written after `after_revision`, up to `position`."""
 
@@ -96,7 +100,7 @@ class Catalog:
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
         snapshot = {key: record for key, record in records.items() if key.startswith(keys.CATALOG)}
-        epoch = int(snapshot[keys.EPOCH].value) if keys.EPOCH in snapshot else 0
+        epoch = decode_epoch(snapshot)
         revision = max((record.revision for record in snapshot.values()), default=0)
         self.apply_update(
             CatalogUpdate(position=(epoch, revision), after_revision=0, records=snapshot)

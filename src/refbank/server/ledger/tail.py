@@ -11,7 +11,7 @@ from refbank.protocol.ledger import Contribution, Retraction
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
-_ENTRY_DECODER: msgspec.json.Decoder[Contribution | Retraction] = msgspec.json.Decoder(
+ENTRY_DECODER: msgspec.json.Decoder[Contribution | Retraction] = msgspec.json.Decoder(
     Contribution | Retraction
 )
 
@@ -29,7 +29,7 @@ class Tail:
         ordered = sorted(
             (r.revision, r.value) for key, r in records.items() if key.startswith(prefix)
         )
-        entries = [_ENTRY_DECODER.decode(value) for _, value in ordered]
+        entries = [ENTRY_DECODER.decode(value) for _, value in ordered]
         return cls(
             tuple(entry for entry in entries if isinstance(entry, Contribution)),
             tuple(entry for entry in entries if isinstance(entry, Retraction)),

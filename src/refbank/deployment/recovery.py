@@ -1,0 +1,336 @@
+"""Rebuilds the metadata store from one surviving node, after a majority of disks is lost.
+
+The result is a new store with a higher epoch. Every disk of an earlier epoch is then stale, so
+the other nodes catch up from the survivor. See docs/recovery.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+import shutil
+import tempfile
+import time
+from collections.abc import AsyncIterator, Collection, Mapping
+from pathlib import Path
+
+import msgspec
+
+from refbank.deployment.certificates import create_authority, issue_node_certificate
+from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
+from refbank.files import lock_directory, sync_directory, write_file_atomically
+from refbank.protocol.credentials import issue_credential
+from refbank.protocol.ledger import Contribution
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import Transport
+from refbank.server.admission import open_metadata_store
+from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
+from refbank.server.admission.progress import Progress
+from refbank.server.admission.state import EtcdOrigin, StateFile
+from refbank.server.admission.stores import create_ssl_context, is_voter
+from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.admission.wal import list_wal_files
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog, Head, decode_head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    LIVENESS_TIMEOUT_SECONDS,
+    Heartbeat,
+    HeartbeatReply,
+    NodeState,
+    Peers,
+)
+from refbank.server.concurrency import run_periodically
+from refbank.server.config import NodeConfig
+from refbank.server.ledger.archives import Archives
+from refbank.server.ledger.tail import ENTRY_DECODER, Tail
+from refbank.storage.blobs import MissingBlobError
+from refbank.storage.etcd_store import EtcdStore
+from refbank.storage.metadata import MetadataStore, Record
+from refbank.storage.sqlite_store import SqliteStore
+
+_ETCD_START_TIMEOUT_SECONDS = 60.0
+_SQLITE_SUFFIXES = ("-wal", "-shm")
+
+
+class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
+    epoch: int  # also the number of each part type's next version
+    node_ids: list[str]
+    versions: dict[str, int]  # the head of each part type
+    has_old_store: bool  # False: unpublished contributions and the credential list are lost
+    dropped_contribution_ids: list[str]  # unpublished, and no reachable node has their vectors
+
+
+async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
+    async def wait_for_exit() -> None:
+        await etcd.wait_for_exit()
+        raise UnavailableError("etcd exited")
+
+    async def read_store() -> None:
+        await store.transact()
+
+    try:
+        async with asyncio.timeout(_ETCD_START_TIMEOUT_SECONDS):
+            await run_until_first_ends(
+                wait_for_exit(), retry_until_available("starting etcd", read_store)
+            )
+    except TimeoutError:
+        raise UnavailableError(f"etcd did not start in {_ETCD_START_TIMEOUT_SECONDS} s") from None
+
+
+class _Recovery:
+    def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
+        self._config, self._transport, self._work_directory = config, transport, work_directory
+        self._catalog = Catalog(config.data_directory / "catalog", config.members)
+        self._node_state = NodeState(
+            node_id=config.node_id,
+            admitted=False,
+            can_score=False,
+            core_count=1,
+            shard_memory_bytes=0,
+            loaded={},
+        )
+        self._peers = Peers(config.member, self._catalog, transport, lambda: self._node_state)
+        self._etcd_directory = config.data_directory / ETCD_DIRECTORY_NAME
+        self._origin = EtcdOrigin(
+            cluster_state="new", peer_urls={config.node_id: str(config.member.etcd_peer_url)}
+        )
+        self._sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+
+    @contextlib.asynccontextmanager
+    async def _open_store(self, path: Path, epoch: int) -> AsyncIterator[MetadataStore]:
+        """Open a SQLite file, or an etcd directory as a cluster of one member."""
+        async with contextlib.AsyncExitStack() as stack:
+            if self._sqlite_file is not None:
+                store: MetadataStore = SqliteStore(path)
+                stack.push_async_callback(store.close)
+                yield store
+                return
+            config = self._create_isolated_config()
+            arguments = ["--force-new-cluster"] if path.exists() else []
+            etcd = await stack.enter_async_context(
+                start_etcd(config, path, self._origin, epoch, arguments)
+            )
+            store = EtcdStore(lambda: [etcd.client_url], create_ssl_context(config))
+            stack.push_async_callback(store.close)
+            await _wait_until_serving(etcd, store)
+            yield store
+            await etcd.stop_gracefully()
+
+    def _create_isolated_config(self) -> NodeConfig:
+        """Return a configuration with a new authority, so that etcd cannot reach old members."""
+        authority = create_authority()
+        key_pair = issue_node_certificate(authority, self._config.node_id, [])
+        contents = {
+            "ca_certificate": authority.certificate,
+            "certificate": key_pair.certificate,
+            "private_key": key_pair.private_key,
+        }
+        for name, content in contents.items():
+            write_file_atomically(self._work_directory / name, content)
+        paths = {name: self._work_directory / name for name in contents}
+        return msgspec.structs.replace(self._config, **paths)
+
+    async def _collect_catalogs(self) -> list[str]:
+        """Adopt the newest catalog of any running storage node; return those nodes' IDs."""
+
+        async def request_catalog(member: Member) -> list[str]:
+            try:
+                reply = await self._transport.request_json(
+                    member.url,
+                    "POST",
+                    "/internal/heartbeats",
+                    HeartbeatReply,
+                    message=Heartbeat(state=self._node_state, position=(0, 0), relay_cursor=None),
+                    timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
+                )
+            except RefbankError:
+                return []
+            self._catalog.apply_update(reply.catalog)
+            return [member.node_id]
+
+        members = [member for member in self._catalog.list_members() if member.group is not None]
+        return list(itertools.chain(*await asyncio.gather(*map(request_catalog, members))))
+
+    async def _check_preconditions(self, lost_node_ids: Collection[str]) -> None:
+        running_ids = await self._collect_catalogs()
+        if not self._catalog.has_members_record:
+            raise ConflictError(
+                f"node {self._config.node_id} and the running nodes have no catalog; choose a "
+                "node whose disk survived, or restore a backup"
+            )
+        for node_id in lost_node_ids:
+            if node_id not in self._catalog.members or node_id == self._config.node_id:
+                raise InvalidInputError(f"lost node_id={node_id!r} is not another member")
+        if self._sqlite_file is not None:
+            if running_ids:
+                raise ConflictError(f"stop {', '.join(running_ids)} first: they use the file")
+            return
+        store = open_metadata_store(self._config, self._catalog.list_members)
+        try:
+            await store.transact()
+        except UnavailableError:
+            return
+        finally:
+            await store.close()
+        raise ConflictError("the cluster has a quorum; nodes with empty disks rejoin by themselves")
+
+    async def _read_old_store(self) -> dict[str, Record] | None:
+        """Return the records that outlive a recovery, or None if the old store is gone."""
+        path = self._sqlite_file or self._etcd_directory
+        if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
+            return None
+        opened_path = self._sqlite_file or shutil.copytree(path, self._work_directory / "old")
+        try:
+            async with self._open_store(opened_path, 0) as store:
+                prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS]
+                return (await store.transact(reads=prefixes)).records
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"cannot read {path}: {error}. Choose another node, or move that path away to "
+                "recover without the unpublished contributions"
+            ) from error
+
+    async def _find_lost_contributions(self, tails: Mapping[str, Record]) -> list[str]:
+        """Fetch all blobs of this node's group. Return unpublished contributions that have none."""
+        coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
+        directory = self._config.data_directory / "part-types"
+        archives, lost_ids = Archives(directory, coordinator, self._transport), []
+        for name in archives.list_stored_names():
+            archive = await archives.open_archive(name)
+            try:
+                await archive.catch_up(self._catalog.heads.get(name))
+                await archive.fetcher.fetch_blobs(archive.store.history.list_permanent_blobs())
+            except MissingBlobError as error:
+                raise UnavailableError(
+                    f"no reachable node has blob {error.digest} of a published version of "
+                    f"part_type={name!r}; start the other survivors, or restore a backup"
+                ) from error
+            for contribution in Tail.decode(tails, name).contributions:
+                try:
+                    await archive.fetcher.fetch_blobs([contribution.blob])
+                except MissingBlobError:
+                    lost_ids.append(contribution.receipt.contribution_id)
+        return lost_ids
+
+    async def _select_tails(
+        self, old_records: Mapping[str, Record]
+    ) -> tuple[dict[str, Record], list[str]]:
+        """Return the tail records to keep, and the IDs of the dropped contributions."""
+        # A commit publishes the whole tail, so the tail of a superseded head is obsolete.
+        prefixes = tuple(
+            keys.format_tail_prefix(name)
+            for name in self._catalog.part_types
+            if decode_head(old_records, name) == self._catalog.heads.get(name)
+        )
+        tails = {key: record for key, record in old_records.items() if key.startswith(prefixes)}
+        heartbeats = asyncio.create_task(
+            run_periodically(self._peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS)
+        )
+        try:
+            lost_ids = await self._find_lost_contributions(tails)
+        finally:
+            heartbeats.cancel()
+        kept = {k: r for k, r in tails.items() if _get_contribution_id(r) not in lost_ids}
+        return kept, lost_ids
+
+    def _create_catalog_values(
+        self, epoch: int, lost_node_ids: Collection[str]
+    ) -> dict[str, bytes]:
+        update = self._catalog.create_update((0, 0))
+        assert update is not None
+        members = [m for m in self._catalog.list_members() if m.node_id not in lost_node_ids]
+        heads: dict[str, Head] = {
+            keys.HEADS + name: msgspec.structs.replace(head, next_version=epoch)
+            for name, head in self._catalog.heads.items()
+        }
+        return {
+            **{key: record.value for key, record in update.records.items()},
+            **{key: msgspec.json.encode(head) for key, head in heads.items()},
+            keys.MEMBERS: msgspec.json.encode(members),
+            keys.EPOCH: str(epoch).encode(),
+            keys.FIRST_VERSION: str(epoch).encode(),
+            keys.CATALOG_CHANGED: b"1",
+        }
+
+    def _install_store(self, new_path: Path) -> None:
+        path = self._sqlite_file or self._etcd_directory
+        if self._sqlite_file is not None:
+            for suffix in _SQLITE_SUFFIXES:
+                Path(f"{path}{suffix}").unlink(missing_ok=True)
+        elif path.exists():
+            path.rename(self._work_directory / "replaced")
+        new_path.replace(path)
+        sync_directory(path.parent)
+
+    async def recover(self, lost_node_ids: Collection[str]) -> RecoveryReport:
+        await self._check_preconditions(lost_node_ids)
+        old_store = await self._read_old_store()
+        old_records = old_store or {}
+        self._catalog.apply_snapshot(old_records)
+        tails, dropped_ids = await self._select_tails(old_records)
+        # Far fewer than one version is published per millisecond, so no lost one had this number.
+        next_versions = (head.next_version for head in self._catalog.heads.values())
+        epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
+
+        # A tail is ordered by revision, so its keys are written in their old order.
+        ordered_tails = sorted(tails.items(), key=lambda item: item[1].revision)
+        values = {
+            **{key: record.value for key, record in ordered_tails},
+            **{keys.PENDING + key.split("/")[1]: b"1" for key in tails},
+            **{k: r.value for k, r in old_records.items() if k.startswith(keys.CREDENTIALS)},
+            **self._create_catalog_values(epoch, lost_node_ids),
+        }
+        new_path = self._work_directory / "new"
+        async with self._open_store(new_path, epoch) as store:
+            for key, value in values.items():
+                await store.transact(puts={key: value})
+            result = await store.transact(reads=[keys.CATALOG])
+
+        # After a crash from here on, the node stays stale until the recovery is repeated.
+        state_file = StateFile(self._config.data_directory, self._config.node_id, has_marker=False)
+        await state_file.update_state(progress=None, may_bootstrap=False)
+        self._catalog.apply_snapshot(result.records)
+        await self._catalog.save_catalog()
+        self._install_store(new_path)
+        progress = Progress(generation=(epoch, result.revision))
+        await state_file.update_state(
+            progress=progress.advance_counter(secrets.token_hex(6)),
+            etcd_origin=None if self._sqlite_file else self._origin,
+            wal_checksum=None,
+            sqlite_revision=0,
+        )
+        return RecoveryReport(
+            epoch=epoch,
+            node_ids=list(self._catalog.members),
+            versions={name: head.version for name, head in self._catalog.heads.items()},
+            has_old_store=old_store is not None,
+            dropped_contribution_ids=dropped_ids,
+        )
+
+
+def _get_contribution_id(tail_record: Record) -> str:
+    entry = ENTRY_DECODER.decode(tail_record.value)
+    return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
+
+
+async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) -> RecoveryReport:
+    """Make the stopped node of `config` the source of a new store without `lost_node_ids`."""
+    if not is_voter(config.member):
+        raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
+    token = issue_credential(config.read_secret(), "node", config.node_id).token
+    transport = Transport(token, config.ca_certificate)
+    # The new store is renamed into position, so it is built on the same file system.
+    sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+    parent = sqlite_file.parent if sqlite_file else config.data_directory
+    with (
+        lock_directory(config.data_directory),
+        tempfile.TemporaryDirectory(prefix="recovery-", dir=parent) as work_directory,
+    ):
+        try:
+            return await _Recovery(config, transport, Path(work_directory)).recover(lost_node_ids)
+        finally:
+            await transport.close()

@@ -129,7 +129,7 @@ class EtcdClient:
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
-        raise RequestRejectedError(errors[0] if errors else "no other member has an etcd URL")
+        raise RequestRejectedError(errors[0] if errors else "no member has an etcd URL")
 
     async def close(self) -> None:
         if self._session is not None:

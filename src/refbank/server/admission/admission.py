@@ -61,8 +61,7 @@ class Admission:
         repair_blobs: Callable[[], Awaitable[None]],
     ) -> None:
         """`repair_blobs` returns once this node holds every blob of its storage group."""
-        self._config, self._metadata = config, metadata
-        self._get_members, self._repair_blobs = get_members, repair_blobs
+        self._config, self._metadata, self._repair_blobs = config, metadata, repair_blobs
         self._marker_path = config.data_directory / BOOTSTRAP_MARKER_NAME
         has_etcd_data = (config.data_directory / ETCD_DIRECTORY_NAME).exists()
         self._state_file = StateFile(
@@ -79,7 +78,10 @@ class Admission:
             web.post(REPAIR_PATH, self._answer_repair),
         ]
         if config.metadata == "etcd":
-            client = EtcdClient(self._list_other_endpoints, create_ssl_context(config))
+            client = EtcdClient(
+                lambda: list_etcd_endpoints(config.node_id, get_members()),
+                create_ssl_context(config),
+            )
             self._etcd_cluster = EtcdCluster(client)
             if is_voter(config.member):
                 self._etcd_member = EtcdMember(
@@ -116,17 +118,15 @@ class Admission:
                     self._exchange.staleness = str(error)
                 self._set_admitted(False)
                 logger.warning("catching up before voting: %s", self._exchange.staleness)
-                await retry_until_available("catching up", self._catch_up)
+                # Blobs come first: they may take hours, and etcd should lack a member only briefly.
+                await retry_until_available("repairing blobs", self._repair_disk)
+                await retry_until_available("rejoining", self._start_generation)
                 self._exchange.staleness = None
         finally:
             self._set_admitted(False)
             await self._exchange.close()
             if self._etcd_cluster is not None:
                 await self._etcd_cluster.close()
-
-    def _list_other_endpoints(self) -> list[str]:
-        others = [m for m in self._get_members() if m.node_id != self._config.node_id]
-        return list_etcd_endpoints(self._config.node_id, others)
 
     def _set_admitted(self, is_admitted: bool) -> None:
         if is_admitted:
@@ -217,23 +217,25 @@ class Admission:
 
     # A stale disk
 
-    async def _catch_up(self) -> None:
-        """Needs a quorum of the other nodes. Blobs come first, since they may take hours and
-        etcd's membership should be incomplete only briefly."""
-        # The peer that holds the evidence may be down after the next restart.
-        await self._state_file.update_state(progress=None, may_bootstrap=False)
-        self._marker_path.unlink(missing_ok=True)
-        trigger_failpoint("rejoin-after-verdict")
-        listed = self._membership.decode_members(
-            await self._metadata.transact(reads=[keys.MEMBERS])
-        )
-        if self._config.member not in listed:
+    async def _check_membership(self) -> None:
+        result = await self._metadata.transact(reads=[keys.MEMBERS])
+        if self._config.member not in self._membership.decode_members(result):
             raise UnavailableError(
                 f"the membership list has no entry equal to {self._config.member}; "
                 "run `refbank cluster add-node`"
             )
+
+    async def _repair_disk(self) -> None:
+        # The peer that holds the evidence may be down after the next restart.
+        await self._state_file.update_state(progress=None, may_bootstrap=False)
+        self._marker_path.unlink(missing_ok=True)
+        trigger_failpoint("rejoin-after-verdict")
+        await self._check_membership()
         await self._repair_blobs()
         trigger_failpoint("rejoin-after-repair")
+
+    async def _start_generation(self) -> None:
+        await self._check_membership()
         # The write gives this generation a higher revision than any earlier one of this node.
         result = await self._metadata.transact(
             puts={keys.PROBES + self._config.node_id: b""}, reads=[keys.EPOCH]

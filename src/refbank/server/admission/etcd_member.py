@@ -70,11 +70,11 @@ class EtcdMember:
         transport: Transport,
         exchange: ProgressExchange,
         state_file: StateFile,
-        other_members: EtcdCluster,
+        cluster: EtcdCluster,
     ) -> None:
         find_etcd_program(config)
         self._config, self._transport, self._exchange = config, transport, exchange
-        self._state_file, self._other_members = state_file, other_members
+        self._state_file, self._cluster = state_file, cluster
         self.directory = config.data_directory / ETCD_DIRECTORY_NAME
         assert config.member.etcd_peer_url is not None
         self._peer_url = config.member.etcd_peer_url
@@ -101,16 +101,16 @@ class EtcdMember:
                 is_owner = peer.etcd_peer_url == learner.peer_url
                 if is_owner and await self._exchange.exchange_with_peer(peer):
                     raise UnavailableError(f"node {peer.node_id} is joining etcd first")
-        await self._other_members.remove_member(learner)
+        await self._cluster.remove_member(learner)
 
     async def _remove_own_member(self, members: list[RaftMember]) -> None:
         for member in members:
             if member.peer_url == self._peer_url:
-                await self._other_members.remove_member(member)
+                await self._cluster.remove_member(member)
 
     async def replace_member(self) -> EtcdOrigin:
         """Remove the old member and its directory, and add a learner. Repeat after a failure."""
-        members = await self._other_members.list_members()
+        members = await self._cluster.list_members()
         for member in members:
             if member.is_learner and member.peer_url != self._peer_url:
                 await self._evict_learner(member)
@@ -119,7 +119,7 @@ class EtcdMember:
         # Until here, the old directory may be the best copy left for disaster recovery.
         if self.directory.exists():
             await asyncio.to_thread(shutil.rmtree, self.directory)
-        members = await self._other_members.add_learner(self._peer_url)
+        members = await self._cluster.add_learner(self._peer_url)
         trigger_failpoint("rejoin-after-learner")
         own_name = self._config.node_id
         peer_urls = {
@@ -156,7 +156,7 @@ class EtcdMember:
                 if suspicion is not None:
                     # A suspicion may be wrong, or shared by all members. Removal proves that the
                     # others have a quorum without this one; otherwise etcd starts again.
-                    await self._remove_own_member(await self._other_members.list_members())
+                    await self._remove_own_member(await self._cluster.list_members())
                     raise StaleDiskError(suspicion)
             except (UnavailableError, OSError) as error:
                 log_failure("supervising etcd", error)
@@ -205,13 +205,13 @@ class EtcdMember:
             await etcd.post_request("kv/txn", encode_transaction())
             return False
         with contextlib.suppress(UnavailableError):
-            members = await self._other_members.list_members()
+            members = await self._cluster.list_members()
             own = next((member for member in members if member.peer_url == self._peer_url), None)
             if own is None:
                 raise StaleDiskError("etcd's membership list has no entry for this node")
             if not own.is_learner:
                 return True
-            await self._other_members.promote_learner(own)
+            await self._cluster.promote_learner(own)
             trigger_failpoint("rejoin-after-promotion")
         return False
 

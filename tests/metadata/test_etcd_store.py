@@ -1,0 +1,92 @@
+import asyncio
+import os
+import ssl
+
+import pytest
+
+from refbank.errors import UnavailableError
+from refbank.server.admission import etcd_member, etcd_process
+from refbank.storage.etcd_client import EtcdClient, RequestRejectedError
+from refbank.storage.etcd_store import EtcdStore
+
+
+async def call_members(outcomes, *, is_idempotent):
+    """Return the result or error of one call, and the endpoints that it reached."""
+    called = []
+
+    async def call_member(endpoint):
+        called.append(endpoint)
+        if outcomes[endpoint] is None:
+            await asyncio.Event().wait()
+        if isinstance(outcomes[endpoint], Exception):
+            raise outcomes[endpoint]
+        return outcomes[endpoint]
+
+    client = EtcdClient(lambda: list(outcomes), ssl.create_default_context())
+    call = client.call_any_member(call_member, is_idempotent=is_idempotent)
+    return (await asyncio.gather(call, return_exceptions=True))[0], called
+
+
+async def test_write_is_resent_only_after_a_certain_rejection():
+    outcomes = {"a": RequestRejectedError("no leader"), "b": UnavailableError("timeout"), "c": 1}
+    assert await call_members(outcomes, is_idempotent=False) == (outcomes["b"], ["a", "b"])
+    assert await call_members(outcomes, is_idempotent=True) == (1, ["a", "b", "c"])
+
+
+async def test_only_reads_are_hedged():
+    assert await call_members({"a": None, "b": 1}, is_idempotent=True) == (1, ["a", "b"])
+    error, called = await call_members({"a": None, "b": 1}, is_idempotent=False)
+    assert isinstance(error, UnavailableError)
+    assert called == ["a"]
+
+
+async def test_paused_member_does_not_block_and_a_minority_refuses(create_cluster):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        first, second, third = cluster.nodes
+        values = await cluster.write_values(first, "before", 2)
+        first.find_etcd().suspend()
+        values |= await cluster.write_values(first, "during", 2)
+        await cluster.check_values(values, *cluster.nodes)
+        second.find_etcd().suspend()
+        for arguments in ({"reads": ["before/"]}, {"puts": {"refused": b""}}):
+            with pytest.raises(UnavailableError):
+                await third.store.transact(**arguments)
+        first.find_etcd().resume()
+        await cluster.check_values(values, *cluster.nodes)
+
+
+async def test_every_etcd_port_requires_a_client_certificate(create_cluster):
+    async with create_cluster(1) as cluster:
+        await cluster.start(node := cluster.nodes[0])
+        member = node.config.member
+        private_url = node.admission._etcd_member._etcd.client_url
+        context = ssl.create_default_context(cafile=node.config.ca_certificate)
+        client = EtcdClient(list, context)
+        for url in (member.etcd_client_url, member.etcd_peer_url, private_url):
+            with pytest.raises(UnavailableError, match=r"did not answer|is unreachable"):
+                await client.post_request(url, "kv/txn", {})
+        await client.close()
+        context.load_cert_chain(node.config.certificate, node.config.private_key)
+        store = EtcdStore(lambda: [member.etcd_client_url], context)
+        assert (await store.transact()).succeeded
+        await store.close()
+
+
+async def test_writes_resume_after_the_space_quota_is_exceeded(create_cluster, monkeypatch):
+    list_arguments = etcd_process._list_arguments
+    monkeypatch.setattr(
+        etcd_process,
+        "_list_arguments",
+        lambda *arguments: [*list_arguments(*arguments), f"--quota-backend-bytes={2**22}"],
+    )
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 3.0)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        with pytest.raises(UnavailableError, match="space exceeded"):
+            while True:
+                await node.store.transact(puts={"overwritten": os.urandom(200_000)})
+        values = await cluster.write_values(node, "after")
+        await cluster.check_values(values, *cluster.nodes)
+        assert [node.repair_count for node in cluster.nodes] == [0, 0, 0]

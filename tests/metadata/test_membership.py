@@ -1,0 +1,108 @@
+import msgspec
+import pytest
+
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.messages import PartType
+from refbank.server.admission import admission
+from refbank.server.cluster import keys
+
+BOTH_STORES = pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+
+
+async def add_node(cluster, through, **fields):
+    node = cluster.create_node(**fields)
+    for _ in range(2):
+        await cluster.retry(lambda: through.admission.add_member(node.config.member))
+    await cluster.refresh_members(through)
+    return node
+
+
+async def remove_node(cluster, through, node):
+    for _ in range(2):
+        await cluster.retry(lambda: through.admission.remove_member(node.config.node_id))
+    await cluster.refresh_members(through)
+
+
+async def create_part_type(cluster, node):
+    part_type = PartType(
+        name="a",
+        dimension=1,
+        capacity=1,
+        extractor_id=None,
+        epsilon=0.01,
+        shard_count=1,
+        group="main",
+    )
+    await cluster.transact(node, puts={keys.PART_TYPES + "a": msgspec.json.encode(part_type)})
+
+
+@BOTH_STORES
+async def test_one_node_grows_to_three_and_is_removed(create_cluster, metadata):
+    async with create_cluster(1, metadata) as cluster:
+        await cluster.start(first := cluster.nodes[0])
+        values = await cluster.write_values(first, "committed")
+        for _ in range(2):
+            await cluster.start(node := await add_node(cluster, first))
+            assert node.repair_count == 1
+        await remove_node(cluster, first, first)
+        await cluster.kill(first)
+        assert [member.node_id for member in cluster.members] == ["node-1", "node-2"]
+        await cluster.check_values(values, *cluster.nodes[1:])
+        if metadata == "etcd":
+            assert len(await cluster.list_etcd_members(node)) == 2
+
+
+@BOTH_STORES
+async def test_unsafe_changes_are_refused(create_cluster, metadata):
+    async with create_cluster(3, metadata) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, live, dead = cluster.nodes
+        await create_part_type(cluster, node)
+        await cluster.kill(dead)
+        await cluster.transact(node)
+        new = cluster.create_node().config.member
+        with pytest.raises(ConflictError, match="1 of 2 are up"):
+            await node.admission.remove_member(live.config.node_id)
+        with pytest.raises(ConflictError, match="first start or remove node-2"):
+            await node.admission.add_member(new)
+        for changes in ({"node_id": "node-1"}, {"url": live.config.member.url}):
+            with pytest.raises(ConflictError, match="same node_id or URL"):
+                await node.admission.add_member(msgspec.structs.replace(new, **changes))
+        for changes in ({"url": "127.0.0.1"}, {"url": new.url + "/path"}, {"group": None}):
+            with pytest.raises(InvalidInputError):
+                await node.admission.add_member(msgspec.structs.replace(new, **changes))
+        live.can_repair = False
+        with pytest.raises(UnavailableError, match="only 1 of the 2 remaining"):
+            await node.admission.remove_member(dead.config.node_id)
+        assert not (await cluster.transact(node, reads=[keys.MEMBERS])).records
+
+        live.can_repair = True
+        await remove_node(cluster, node, dead)
+        await remove_node(cluster, node, live)
+        with pytest.raises(ConflictError, match="0 of 0"):
+            await node.admission.remove_member(node.config.node_id)
+
+
+async def test_interrupted_removal_completes_and_the_node_stays_out(create_cluster, monkeypatch):
+    monkeypatch.setattr(admission, "_RECONCILIATION_INTERVAL_SECONDS", 0.5)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, removed = cluster.nodes
+        await cluster.transact(node, puts={keys.MEMBERS: msgspec.json.encode(cluster.members[:2])})
+        await cluster.wait_until(lambda: removed.is_stale)
+        await cluster.wait_for_progress(node, other)
+        assert len(await cluster.list_etcd_members(node)) == 2
+        assert not removed.admission.is_admitted and removed.repair_count == 0
+
+
+async def test_abandoned_learner_does_not_block_a_rejoin(create_cluster):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, wiped, _ = cluster.nodes
+        never_started = await add_node(cluster, node)
+        await node.admission._etcd_cluster.add_learner(never_started.config.member.etcd_peer_url)
+        await cluster.kill(wiped)
+        wiped.wipe_disk()
+        await cluster.start(wiped)
+        await cluster.start(never_started)
+        assert [m.is_learner for m in await cluster.list_etcd_members(node)] == [False] * 4

@@ -1,0 +1,378 @@
+"""Empty, old and corrupt disks never vote; current ones resume with a bare majority."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from refbank.deployment.topology import NodeSpec
+from refbank.errors import UnavailableError
+from refbank.server.admission import etcd_member, etcd_process, exchange
+from refbank.server.config import BOOTSTRAP_MARKER_NAME
+
+
+async def check_waits_without_voting(cluster, node):
+    await cluster.wait_until(lambda: node.is_stale)
+    with pytest.raises(UnavailableError):
+        await node.store.transact(puts={"refused": b""})
+    assert not node.admission.is_admitted and not node.admission.can_score
+    assert node.find_etcd() is None
+
+
+async def check_all_vote(cluster, node):
+    members = await cluster.list_etcd_members(node)
+    assert sorted((member.peer_url, member.is_learner) for member in members) == sorted(
+        (member.etcd_peer_url, False) for member in cluster.members if member.voting
+    )
+
+
+async def test_restored_member_and_lagging_peer_lose_no_committed_write(create_cluster):
+    """With etcd alone, `restored` and `lagging` elect a leader that lacks all 20 writes."""
+    async with create_cluster(3) as cluster:
+        restored, current, lagging = cluster.nodes
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(restored)
+        restored.copy_disk()
+        await cluster.start(restored)
+        await cluster.kill(lagging)
+        values = await cluster.write_values(current, "committed", 20)
+        await cluster.kill(restored, current)
+        restored.restore_disk()
+
+        await lagging.start()
+        await restored.start()
+        await check_waits_without_voting(cluster, restored)
+        # The verdict is durable: it holds while the peer with the evidence is down.
+        await cluster.kill(restored, lagging)
+        await restored.start()
+        await check_waits_without_voting(cluster, restored)
+
+        await cluster.start(current, lagging)
+        await cluster.wait_until_admitted(restored)
+        assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
+        await cluster.kill(current)
+        await cluster.check_values(values, restored, lagging)
+
+
+async def test_majority_waits_for_a_peer_that_starts_late(create_cluster, monkeypatch):
+    monkeypatch.setattr(exchange, "LATE_PEER_WAIT_SECONDS", 600.0)
+    async with create_cluster(3) as cluster:
+        restored, current, lagging = cluster.nodes
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(lagging)
+        await cluster.wait_for_progress(restored, current)
+        (etcd := restored.find_etcd()).suspend()
+        restored.copy_disk()  # a snapshot of a running node, which only `current` can disprove
+        etcd.resume()
+        values = await cluster.write_values(current, "committed")
+        await cluster.wait_for_progress(restored, current)
+        await cluster.kill(restored, current)
+        restored.restore_disk()
+
+        await restored.start()
+        await lagging.start()
+        await cluster.wait_until(lambda: restored.admission.can_score)
+        with pytest.raises(UnavailableError):
+            await restored.store.transact()
+        await cluster.start(current)
+        await cluster.wait_until_admitted(*cluster.nodes)
+        assert restored.repair_count == 1
+        await cluster.check_values(values, *cluster.nodes)
+
+
+async def test_exactly_three_of_five_resume_after_all_were_killed(create_cluster):
+    async with create_cluster(5) as cluster:
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(*cluster.nodes[3:])
+        values = await cluster.write_values(cluster.nodes[0], "committed")
+        await cluster.kill(*cluster.nodes)
+
+        await cluster.nodes[2].start()
+        await cluster.wait_until(lambda: cluster.nodes[2].admission.can_score)
+        assert not cluster.nodes[2].admission.is_admitted
+        await cluster.start(*cluster.nodes[3:])
+        values |= await cluster.write_values(cluster.nodes[4], "resumed")
+        await cluster.check_values(values, *cluster.nodes[2:])
+        assert not any(node.repair_count for node in cluster.nodes)
+
+
+async def test_two_wiped_nodes_rejoin_and_resume_with_a_node_that_missed_it(create_cluster):
+    async with create_cluster(5) as cluster:
+        first, second, absent, *others = cluster.nodes
+        await cluster.start(*cluster.nodes)
+        values = await cluster.write_values(first, "before")
+        await cluster.kill(first, second)
+        first.wipe_disk()
+        second.wipe_disk()
+        await cluster.start(first, second)
+        await check_all_vote(cluster, first)
+
+        await cluster.kill(absent)
+        for node in (first, second):  # one wiped while another is down
+            await cluster.kill(node)
+            node.wipe_disk()
+            await cluster.start(node)
+        values |= await cluster.write_values(first, "after")
+        await cluster.kill(*cluster.nodes)
+        # `absent` knows neither of the two other members by its etcd ID.
+        await cluster.start(first, second, absent)
+        await cluster.check_values(values, first, second, absent)
+        await cluster.start(*others)
+        assert [node.repair_count for node in cluster.nodes] == [2, 2, 0, 0, 0]
+
+
+async def test_empty_directories_never_form_a_cluster(create_cluster):
+    async with create_cluster(3) as cluster:
+        for node in cluster.nodes:
+            node.wipe_disk()
+            await node.start()
+        await asyncio.gather(*(check_waits_without_voting(cluster, n) for n in cluster.nodes))
+
+
+async def test_copied_marker_is_harmless(create_cluster):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        first, second, third = cluster.nodes
+        assert not (first.directory / BOOTSTRAP_MARKER_NAME).exists()
+        values = await cluster.write_values(first, "committed")
+        await cluster.kill(*cluster.nodes)
+        first.wipe_disk()
+        for node in cluster.nodes:
+            (node.directory / BOOTSTRAP_MARKER_NAME).touch()
+        await first.start()
+        await second.start()
+        await check_waits_without_voting(cluster, first)
+        await cluster.start(third)
+        await cluster.wait_until_admitted(*cluster.nodes)
+        await cluster.check_values(values, *cluster.nodes)
+        assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
+        assert not any((node.directory / BOOTSTRAP_MARKER_NAME).exists() for node in cluster.nodes)
+
+
+async def test_nodes_first_start_at_different_times(create_cluster):
+    async with create_cluster(3) as cluster:
+        first, second, late = cluster.nodes
+        await first.start()
+        await cluster.wait_until(lambda: first.state.progress)
+        await cluster.kill(first)
+        await cluster.start(first, second)
+        values = await cluster.write_values(first, "committed")
+        await cluster.kill(first)
+        await cluster.start(late)
+        await cluster.check_values(values, second, late)
+
+
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+async def test_single_node_restarts(create_cluster, metadata):
+    async with create_cluster(1, metadata) as cluster:
+        await cluster.start(node := cluster.nodes[0])
+        values = await cluster.write_values(node, "committed")
+        await cluster.kill(node)
+        await cluster.start(node)
+        await cluster.check_values(values, node)
+
+
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+async def test_old_disk_counts_only_after_its_blobs_are_repaired(create_cluster, metadata):
+    async with create_cluster(3, metadata) as cluster:
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(node := cluster.nodes[0])
+        node.copy_disk()
+        await cluster.start(node)
+        await cluster.kill(node)
+        node.restore_disk()
+        node.can_repair = False
+        await node.start()
+        await cluster.wait_until(lambda: node.is_stale)
+        await cluster.wait_for_progress(*cluster.nodes[1:])
+        assert not node.admission.is_admitted and not node.admission.can_score
+        node.can_repair = True
+        await cluster.wait_until_admitted(node)
+        assert node.admission.can_score and node.repair_count == 1
+
+
+async def test_non_voting_group_exchanges_only_within_itself(create_cluster):
+    specs = [NodeSpec(voting=True)] + [NodeSpec(voting=False, group="archive")] * 3
+    async with create_cluster(specs) as cluster:
+        await cluster.start(*cluster.nodes)
+        voter, node, *_ = cluster.nodes
+        await cluster.wait_for_progress(*cluster.nodes[1:])
+        assert sorted(node.state.peer_records) == ["node-2", "node-3"]
+        assert not voter.state.peer_records
+        await cluster.kill(node)
+        node.wipe_disk()
+        await cluster.start(node)
+        assert node.repair_count == 1 and node.find_etcd() is None
+        await cluster.check_values(await cluster.write_values(node, "committed"), voter)
+
+
+async def test_lost_sqlite_file_admits_no_node(create_cluster):
+    async with create_cluster(1, "sqlite") as cluster:
+        await cluster.start(node := cluster.nodes[0])
+        await cluster.write_values(node, "committed")
+        await cluster.wait_for_progress(node)
+        await cluster.kill(node)
+        node.config.sqlite_file.unlink()
+        await node.start()
+        await cluster.wait_until(lambda: node.admission.can_score)
+        await asyncio.sleep(2)
+        assert not node.admission.is_admitted
+
+
+# Corruption
+
+
+def flip_bit(path, offset, mask=1):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ mask]))
+
+
+def flip_occurrences(path, text):
+    content, offset = path.read_bytes(), -1
+    assert text in content
+    while (offset := content.find(text, offset + 1)) >= 0:
+        flip_bit(path, offset + len(text) - 1, 64)
+
+
+def get_wal_path(node):
+    return max(node.directory.glob("etcd/member/wal/*.wal"))
+
+
+def get_database_path(node):
+    return node.directory / "etcd/member/snap/db"
+
+
+def truncate_wal(node):
+    """etcd takes this for an interrupted write, and starts without the later entries."""
+    offset = get_wal_path(node).read_bytes().index(b"value of committed number 10")
+    with get_wal_path(node).open("r+b") as file:
+        file.truncate(offset)
+
+
+def corrupt_snapshots(node):
+    paths = list(node.directory.glob("etcd/member/snap/*.snap"))
+    assert paths
+    for path in paths:
+        flip_bit(path, path.stat().st_size // 2)
+
+
+def corrupt_database_header(node):
+    for page_offset in (0, 4096):
+        flip_bit(get_database_path(node), page_offset + 16)
+
+
+CORRUPTIONS = {
+    "progress": lambda node: flip_bit(node.directory / "progress", 100),
+    "wal-record": lambda node: flip_occurrences(get_wal_path(node), b"committed number 10"),
+    "wal-length": lambda node: flip_bit(get_wal_path(node), 3),
+    "wal-truncated": truncate_wal,
+    "etcd-deleted": lambda node: shutil.rmtree(node.directory / "etcd"),
+    "database-value": lambda node: flip_occurrences(get_database_path(node), b"number 10"),
+    "database-key": lambda node: flip_occurrences(get_database_path(node), b"committed/10"),
+    "database-header": corrupt_database_header,
+    "database-deleted": lambda node: get_database_path(node).unlink(),
+}
+
+
+@pytest.fixture
+def frequent_snapshots(monkeypatch):
+    list_arguments = etcd_process._list_arguments
+    monkeypatch.setattr(
+        etcd_process,
+        "_list_arguments",
+        lambda *arguments: [*list_arguments(*arguments), "--snapshot-count=15"],
+    )
+
+
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+async def test_corrupt_member_is_replaced_before_it_serves(
+    create_cluster, frequent_snapshots, corruption
+):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, _ = cluster.nodes
+        values = await cluster.write_values(node, "committed", 40)
+        await cluster.wait_for_progress(node)
+        await cluster.kill(node)
+        CORRUPTIONS[corruption](node)
+        await node.start()
+        while not node.admission.is_admitted:
+            await cluster.check_values(values, node)
+        assert node.repair_count == 1
+        await check_all_vote(cluster, node)
+        await cluster.kill(other)
+        await cluster.check_values(values, node)
+
+
+async def test_corrupt_snapshots_lose_nothing(create_cluster, frequent_snapshots):
+    """etcd detects this itself, and either replays its log or exits."""
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, _ = cluster.nodes
+        values = await cluster.write_values(node, "committed", 40)
+        await cluster.wait_for_progress(node)
+        await cluster.kill(node)
+        corrupt_snapshots(node)
+        await cluster.start(node)
+        await cluster.kill(other)
+        await cluster.check_values(values, node)
+
+
+async def test_corruption_of_a_running_member_is_detected(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 1.0)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        values = await cluster.write_values(node, "committed")
+        await cluster.wait_for_progress(node)
+        flip_occurrences(get_database_path(node), b"number 10")
+        while not node.repair_count:
+            await cluster.check_values(values, node)
+        await cluster.wait_until_admitted(node)
+        assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
+
+
+async def test_disagreement_without_a_majority_discards_no_disk(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
+    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 2.0)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        corrupt, healthy, absent = cluster.nodes
+        values = await cluster.write_values(corrupt, "committed")
+        await cluster.wait_for_progress(*cluster.nodes)
+        await cluster.kill(corrupt, absent)
+        flip_occurrences(get_database_path(corrupt), b"committed/10")
+        await corrupt.start()
+        await cluster.check_values(values, corrupt)
+        await asyncio.sleep(5)
+        assert not corrupt.admission.is_admitted and not healthy.is_stale
+        await cluster.start(absent)
+        await cluster.wait_until_admitted(*cluster.nodes)
+        assert corrupt.repair_count == 1
+        await cluster.check_values(values, *cluster.nodes)
+
+
+async def test_killed_etcd_restarts_without_a_rejoin(create_cluster):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        for _ in range(4):
+            node.find_etcd().kill()
+            await cluster.wait_until(lambda: not node.admission.is_admitted)
+            await cluster.wait_until_admitted(node)
+        assert node.repair_count == 0
+
+
+async def test_unresponsive_etcd_is_replaced(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
+    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 5.0)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        values = await cluster.write_values(node, "committed")
+        node.find_etcd().suspend()
+        await cluster.wait_until(lambda: node.repair_count and node.admission.is_admitted)
+        await cluster.check_values(values, node)

@@ -37,6 +37,10 @@ def time_call(function: Callable[..., T], *arguments: object) -> tuple[T, float]
     return function(*arguments), time.perf_counter() - started_at
 
 
+def print_peak_memory() -> None:
+    print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB")
+
+
 class LocalPublisher:
     def __init__(self, dimension: int, capacity: int, shard_count: int, thread_count: int) -> None:
         self._directory = tempfile.TemporaryDirectory()
@@ -133,7 +137,7 @@ def measure_versions(
             flush=True,
         )
     print("shard rows:", [layout.row_count for layout in head.shards])
-    print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB")
+    print_peak_memory()
     if verify:
         del indexes, shards
         report, seconds = time_call(verify_version, store, head, thread_count)
@@ -141,19 +145,23 @@ def measure_versions(
 
 
 @application.command("history")
-def measure_history(version_count: int = 35_040, contribution_count: int = 6) -> None:
+def measure_history(
+    version_count: int = 35_040, contribution_count: int = 6, row_count: int = 2
+) -> None:
     """A year of small versions: what grows with the number of versions and contributions."""
     rng, publisher = np.random.default_rng(0), LocalPublisher(4, 1000, 2, 1)
     print("versions publish_ms open_ms duplicate_ms row_ids_ms export_ms removed_ms manifest_B")
     for version in range(1, version_count + 1):
         contributions = [
             publisher.create_contribution(
-                rng.standard_normal((2, 4), np.float32), (version * 6 + i) % 24, version * 99 + i
+                rng.standard_normal((row_count, 4), np.float32),
+                (version * 6 + i) % 24,
+                version * 99 + i,
             )
             for i in range(contribution_count)
         ]
         publish_seconds = sum(publisher.publish_version(contributions))
-        if version in (100, 1000, 10_000, version_count):
+        if version in (2, 10, 100, 1000, 10_000, version_count):
             store, open_seconds = time_call(PartTypeStore, publisher.store.directory)
             head, receipt = publisher.head, contributions[0].receipt
             identity = (receipt.station_id, receipt.sequence, receipt.digest)
@@ -168,6 +176,40 @@ def measure_history(version_count: int = 35_040, contribution_count: int = 6) ->
             ]
             manifest_bytes = store.blobs.get_path(head.digest).stat().st_size
             print(version, *(f"{1000 * t:10.1f}" for t in times), manifest_bytes, flush=True)
+    print_peak_memory()
+
+
+@application.command("compaction")
+def measure_compaction(profile: str = "clustered", row_count: int = 500_000) -> None:
+    """CPU time to score with deltas, over that with a new base of the same rows; one thread."""
+    compile_kernels()
+    mixture, rng, step_count = Mixture(profile, 0), np.random.default_rng(0), row_count // 80
+
+    def sample_rows(count: int, hour: int) -> Vectors:
+        return np.concatenate([mixture.sample_patches(count // 10, i, hour) for i in range(10)])
+
+    def measure_cpu_seconds(function: Callable[..., T], *arguments: object) -> tuple[T, float]:
+        started_at = time.process_time()
+        return function(*arguments), time.process_time() - started_at
+
+    index = ExactIndex.build(sample_rows(row_count, 0))
+    print("changed_fraction update_s build_s deltas_ms base_ms ratio")
+    for step in range(1, 41):
+        added = sample_rows(step_count, step)
+        removed = rng.choice(index.get_row_ids(), len(added), replace=False)
+        ids = step * row_count + np.arange(len(added))
+        index, update_seconds = measure_cpu_seconds(index.update, added, ids, removed)
+        if step in (1, 4, 10, 20, 40):
+            vectors = index.get_vectors(index.get_row_ids())
+            rebuilt, build_seconds = measure_cpu_seconds(ExactIndex.build, vectors)
+            parts = [mixture.sample_image(i % 10, 1000 + i) for i in range(15)]
+            times = [[measure_cpu_seconds(i.search, p)[1] for i in (index, rebuilt)] for p in parts]
+            with_deltas, with_base = 1000 * np.median(times, axis=0)
+            print(
+                f"{step / 40:16.3f} {update_seconds:8.2f} {build_seconds:7.1f} "
+                f"{with_deltas:9.1f} {with_base:7.1f} {with_deltas / with_base:5.2f}",
+                flush=True,
+            )
 
 
 @application.command("routing")

@@ -5,6 +5,7 @@ Both functions only add blobs, so they can be repeated after a crash or a Missin
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Sequence
 from itertools import zip_longest
 from pathlib import Path
@@ -50,6 +51,7 @@ _OUTPUT_KIND = "merge-output"
 
 # The shards of the one bank that this process used last, by base digest.
 _cached_shards: dict[str, LoadedShard] = {}
+_open_store = functools.lru_cache(maxsize=1)(PartTypeStore)
 
 
 def _load_indexes(
@@ -157,7 +159,7 @@ def build_draft(
     the planned tree in post-order; without them, the new vectors are scored here. With
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     """
-    store = PartTypeStore(directory)
+    store = _open_store(directory)
     blobs = store.blobs
     ledger = DraftLedger(store, base, version, contributions, retractions)
     reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
@@ -215,7 +217,10 @@ def build_draft(
 
     parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
     previous_digest = parent.digest if parent else None
-    parent_ids = replay_row_changes(blobs, parent) if parent else row_ids[:0]
+    if parent is base:
+        parent_ids = checkpoint.state.get_member_ids()
+    else:
+        parent_ids = replay_row_changes(blobs, parent) if parent else row_ids[:0]
     chunk_digest = blobs.write([ledger.encode_chunk(distances)])
     binding = compute_binding(rows_digest, previous_digest, chunk_digest)
     level_radii = zip_longest(

@@ -162,38 +162,54 @@ def test_without_a_quorum_only_a_station_with_a_floor_inspects(private_cluster, 
         assert (verdict.outcome, verdict.version) == ("not_inspected", None)
 
 
-def test_a_cluster_that_lacks_the_history_gets_it_again_but_is_not_scored_on(line, tmp_path):
+def run_command(cluster, *arguments):
+    command = [sys.executable, "-m", "refbank", *arguments, "--config", cluster.client_config_path]
+    subprocess.run(command, check=True)
+
+
+def test_a_station_refuses_a_cluster_whose_versions_are_below_its_floor(line, private_cluster):
     line.create_part_type()
-    expired, retained = line.sample_patches(10, offset=5), line.sample_patches(10, offset=-5)
+    for _ in range(2):
+        line.publish_vectors(part := line.sample_patches(10))
+    with line.open_station() as station:
+        assert station.inspect_part(part).version == 2
+    line.client = private_cluster.create_client()
+    line.create_part_type()
+    line.publish_vectors(part)
+    with line.open_station() as station:
+        verdict = station.inspect_part(part, timeout_seconds=1)
+    assert (verdict.outcome, verdict.version) == ("not_inspected", None)
+
+
+def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
+    private_cluster, private_line, tmp_path
+):
+    line, options = private_line, {"retention_seconds": 24 * 3600}
+    line.create_part_type()
     line.publish_vectors(line.sample_patches(2000))
-    options = {"retention_seconds": 3 * 3600}
+    run_command(private_cluster, "backup", tmp_path / "backup")
+    expired, retracted, retained, withheld = (line.sample_patches(1, x) for x in (3, 6, 9, 12))
+    line.publish_vectors(withheld)
     with line.open_station(**options) as station:
+        station.calibrate_threshold(line.sample_parts(99))
         station.add_approved_patches(expired)
         line.settle_stations(station)
-        line.now += 4 * 3600
+        line.now += 25 * 3600
+        station.add_approved_patches(retracted)
+        line.retract_contribution(*line.sync_station(station))
         station.add_approved_patches(retained)
-        line.settle_stations(station)
-        last_version = station.inspect_part(retained).version
-        withheld = line.export_bank()[:20]
         station.add_approved_patches(withheld)
-        assert line.sync_station(station) == []
-        sent_digests = [
-            record.receipt.digest
-            for record in line.client.list_contributions(line.part_type, station_id="s1")
-        ]
+        (lost_receipt,) = line.sync_station(station)
+        line.settle_stations(station)
+        lost_version = station.inspect_part(retained).version
+    private_cluster.close()
 
-    with LocalCluster(tmp_path / "other", 3) as other_cluster:
-        line.client = other_cluster.create_client()
-        line.create_part_type()
-        line.publish_vectors(line.sample_patches(1))
+    with LocalCluster(tmp_path / "restored", 3) as cluster:
+        run_command(cluster, "restore", tmp_path / "backup")
+        line.client = cluster.create_client()
         with line.open_station(**options) as station:
-            verdict = station.inspect_part(retained, timeout_seconds=1)
-            assert (verdict.outcome, verdict.version) == ("not_inspected", None)
-        # A restored cluster continues above every version that was issued.
-        while line.publish_vectors(line.sample_patches(1)) <= last_version:
-            pass
-        with line.open_station(client=other_cluster.create_client(), **options) as station:
-            resent_digests = [receipt.digest for receipt in line.sync_station(station)]
-        assert sent_digests[-1] in resent_digests
-        assert sent_digests[0] not in resent_digests
-        assert line.compute_distances(withheld).max() == 0
+            resent, _ = line.sync_station(station)
+            assert (resent.digest, resent.sequence) == (lost_receipt.digest, lost_receipt.sequence)
+            verdict = station.inspect_part(np.concatenate([expired, retracted, retained, withheld]))
+    assert verdict.version > lost_version
+    assert (verdict.distances == 0).tolist() == [False, False, True, True]

@@ -197,7 +197,10 @@ class Station:
         """
         with self._sync_lock:
             self._check_open()
-            return self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
+            receipts = self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
+            # An idle line should not restart with a threshold from many versions ago.
+            self._calibrator.request_version(self._database.read_properties().checked_version)
+            return receipts
 
     def calibrate_threshold(
         self,

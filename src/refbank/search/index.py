@@ -1,4 +1,4 @@
-"""Exact search by a float64 matrix product filter and canonical verification."""
+"""The public index and search functions."""
 
 from __future__ import annotations
 
@@ -10,38 +10,82 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.search.distances import compute_distances
+from refbank.search.layout import FORMAT_VERSION
+from refbank.search.part import SIZE_RATIO, Part, collect_rows
+from refbank.search.query import Search
+from refbank.search.segment import Segment
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
+
+# An added row whose residual or norm exceeds its cell's typical one by this factor has drifted.
+DRIFT_RATIO = 2.5
 
 
 class ExactIndex:
-    """An immutable set of rows with ids."""
+    """An immutable set of rows with unique ids. Every method is thread-safe."""
 
-    def __init__(self, vectors: Vectors, row_ids: VectorIds) -> None:
-        self._vectors, self._row_ids = vectors, row_ids
-        self.row_count: int = vectors.shape[0]
-        self.dimension: int = vectors.shape[1]
+    def __init__(self, dimension: int, parts: Sequence[Part]) -> None:
+        self._parts = tuple(parts)
+        self.dimension = dimension
+        self.row_count = sum(part.live_count for part in parts)
 
     @classmethod
     def build(
         cls, vectors: ArrayLike, *, row_ids: ArrayLike | None = None, thread_count: int = 1
     ) -> ExactIndex:
+        """Index a copy of `vectors`. `row_ids` are unique and nonnegative; default: 0, 1, ..."""
         rows = convert_to_rows(vectors, allow_empty=True)
-        ids = np.arange(len(rows)) if row_ids is None else np.asarray(row_ids, np.int64)
-        order = np.argsort(ids)
-        return cls(rows[order], ids[order])
+        if row_ids is None:
+            ids = np.arange(len(rows))
+        else:
+            ids = _convert_new_ids(row_ids, len(rows), "row_ids")
+        return cls(rows.shape[1], [Part.build(rows, ids, thread_count)] if len(rows) else [])
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> ExactIndex:
-        return cls(arrays["vectors"], arrays["row_ids"])
+        """Wrap the result of `get_arrays` without copying; the arrays must not change."""
+        version = int(arrays["format"][0])
+        if version != FORMAT_VERSION:
+            raise InvalidInputError(
+                f"the index has format version {version}; expected {FORMAT_VERSION}"
+            )
+        row_count, dimension = arrays["vectors"].shape
+        return cls(dimension, [Part.from_arrays(arrays)] if row_count else [])
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
-        return {"format": np.array([0]), "vectors": self._vectors, "row_ids": self._row_ids}
+        """Return the index as read-only arrays. An index with added rows is rebuilt first."""
+        arrays: dict[str, NDArray[Any]] = {"format": np.array([FORMAT_VERSION], np.int64)}
+        no_rows = np.empty((0, self.dimension), np.float32)
+        if self.row_count == 0:
+            return arrays | {"vectors": no_rows}
+        segments, part = self._get_segments(), self._parts[0]
+        if len(segments) > 1:
+            part = Part.build(*collect_rows(segments, no_rows, np.empty(0, np.int64)), 1)
+        return arrays | part.get_arrays()
 
     def get_row_ids(self) -> VectorIds:
-        return self._row_ids.copy()
+        """Return the ids of all rows in ascending order."""
+        ids = [segment.row_ids[segment.get_live_positions()] for segment in self._get_segments()]
+        return np.sort(np.concatenate([np.empty(0, np.int64), *ids]))
 
     def get_vectors(self, row_ids: ArrayLike) -> Vectors:
-        return self._vectors[np.searchsorted(self._row_ids, np.asarray(row_ids, np.int64))]
+        """Return a copy of the row with each of `row_ids`."""
+        ids = _convert_ids(row_ids, "row_ids")
+        vectors = np.empty((len(ids), self.dimension), np.float32)
+        is_found = np.zeros(len(ids), np.bool_)
+        for segment in self._get_segments():
+            is_live, positions = segment.find_rows(ids)
+            vectors[is_live] = segment.vectors[positions]
+            is_found |= is_live
+        _require_found(ids, is_found, "row_ids")
+        return vectors
+
+    def search(self, patches: ArrayLike) -> tuple[Vectors, VectorIds]:
+        """Return each patch's nearest distance and row id, computed on the calling thread."""
+        rows = convert_to_rows(patches, self.dimension, name="patches")
+        if self.row_count == 0:
+            raise InvalidInputError("the index is empty; expected at least one row")
+        distances, row_ids = search_indexes([self], rows)
+        return distances.astype(np.float32), row_ids
 
     def update(
         self,
@@ -51,17 +95,92 @@ class ExactIndex:
         *,
         thread_count: int = 1,
     ) -> ExactIndex:
-        kept = ~np.isin(self._row_ids, removed_row_ids)
-        added = convert_to_rows(added_vectors, self.dimension, allow_empty=True)
-        ids = np.concatenate([self._row_ids[kept], np.asarray(added_row_ids, np.int64)])
-        return self.build(np.concatenate([self._vectors[kept], added]), row_ids=ids)
+        """Return an index without `removed_row_ids` and then with the added rows.
 
-    def search(self, patches: ArrayLike) -> tuple[Vectors, VectorIds]:
-        rows = convert_to_rows(patches, self.dimension, name="patches")
-        if self.row_count == 0:
-            raise InvalidInputError("the index is empty; expected at least one row")
-        distances, row_ids = search_indexes([self], rows)
-        return distances.astype(np.float32), row_ids
+        It shares its arrays with this index. Added rows go into the cells of the first part, and
+        rows that fit none of them form parts of their own. Small segments and parts are merged
+        as they accumulate, so the amortized cost follows the size of the change.
+        """
+        vectors = convert_to_rows(
+            added_vectors, self.dimension, name="added_vectors", allow_empty=True
+        )
+        ids = _convert_new_ids(added_row_ids, len(vectors), "added_row_ids")
+        parts = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
+        segments = [segment for part in parts for segment in part.segments]
+        for segment in segments:
+            if len(present_ids := ids[segment.find_rows(ids)[0]]):
+                raise InvalidInputError(
+                    f"added_row_ids contains {present_ids[0]}, which is already in the index"
+                )
+
+        row_count = len(ids) + sum(part.live_count for part in parts)
+        if not parts or 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
+            vectors, ids = collect_rows(segments, vectors, ids)
+            return ExactIndex.build(vectors, row_ids=ids, thread_count=thread_count)
+        partition = parts[0].partition
+        labels = partition.center_codes.find_nearest(vectors, 1, thread_count)[0].ravel()
+        labels, misfits = partition.reassign_outliers(vectors, labels, thread_count)
+        fits = misfits <= DRIFT_RATIO
+        if fits.any():
+            parts[0] = parts[0].add_rows(vectors[fits], ids[fits], labels[fits], thread_count)
+        if not fits.all():
+            vectors, ids = vectors[~fits], ids[~fits]
+            while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(ids):
+                vectors, ids = collect_rows(parts.pop().segments, vectors, ids)
+            parts.append(Part.build(vectors, ids, thread_count))
+        return ExactIndex(self.dimension, parts)
+
+    def _get_segments(self) -> list[Segment]:
+        return [segment for part in self._parts for segment in part.segments]
+
+    def _remove_rows(self, row_ids: VectorIds) -> list[Part]:
+        """Return the parts that still have rows after the removal."""
+        parts, is_found = [], np.zeros(len(row_ids), np.bool_)
+        for part in self._parts:
+            segments = []
+            for segment in part.segments:
+                is_live, positions = segment.find_rows(row_ids)
+                segments.append(segment.remove_rows(positions))
+                is_found |= is_live
+            parts.append(Part(part.partition, tuple(segments)))
+        _require_found(row_ids, is_found, "removed_row_ids")
+        return [part for part in parts if part.live_count]
+
+
+def _convert_ids(row_ids: ArrayLike, name: str) -> VectorIds:
+    ids = np.asarray(row_ids)
+    if ids.ndim != 1 or (ids.size and ids.dtype.kind not in "iu"):
+        raise InvalidInputError(
+            f"{name} has shape {ids.shape} and dtype {ids.dtype}; expected a sequence of integers"
+        )
+    return np.ascontiguousarray(ids, np.int64)
+
+
+def _convert_new_ids(row_ids: ArrayLike, row_count: int, name: str) -> VectorIds:
+    ids = _convert_ids(row_ids, name)
+    if len(ids) != row_count:
+        raise InvalidInputError(f"{name} has {len(ids)} ids; expected {row_count}, one per row")
+    ordered = np.sort(ids)
+    if len(invalid_ids := ordered[(ordered < 0) | (np.diff(ordered, prepend=-1) == 0)]):
+        raise InvalidInputError(
+            f"{name} contains {invalid_ids[0]}, which is negative or repeated; "
+            "expected unique, nonnegative ids"
+        )
+    return ids
+
+
+def _require_found(row_ids: VectorIds, is_found: NDArray[np.bool_], name: str) -> None:
+    if not is_found.all():
+        raise InvalidInputError(
+            f"{name} contains {row_ids[~is_found][0]}, which is not in the index"
+        )
+
+
+def _copy_per_patch(values: ArrayLike | None, default: Any, count: int, name: str) -> NDArray[Any]:
+    copy = np.full(count, default) if values is None else np.array(values, type(default))
+    if copy.shape != (count,):
+        raise InvalidInputError(f"{name} has shape {copy.shape}; expected ({count},)")
+    return copy
 
 
 def search_indexes(
@@ -73,37 +192,42 @@ def search_indexes(
     top_count: int | None = None,
     thread_count: int = 1,
 ) -> tuple[Distances, VectorIds]:
-    """Return each patch's exact nearest distance and row id over all `indexes`."""
-    best, best_ids = np.full(len(patches), np.inf), np.full(len(patches), -1, np.int64)
+    """Return each patch's canonical distance to its nearest row in `indexes`, and that row's id.
+
+    `patches` must have passed `convert_to_rows`. A tie goes to the smallest id. A patch without
+    a row at a distance of at most its upper bound gets (inf, -1). A patch ignores the row with
+    its excluded id; -1 excludes none. With `top_count`, only that many patches with the largest
+    distances (the first ones in a tie) keep their result, and the others get (nan, -1).
+    """
+    patches, count = np.ascontiguousarray(patches, np.float32), len(patches)
     for index in indexes:
-        for start in range(0, index.row_count, 8192):
-            rows, ids = index._vectors[start : start + 8192], index._row_ids[start : start + 8192]
-            wide = rows.astype(np.float64)
-            norms = np.square(wide).sum(axis=1)
-            for first in range(0, len(patches), 1024):
-                queries = patches[first : first + 1024].astype(np.float64)
-                scores = norms - 2 * queries @ wide.T
-                if excluded_row_ids is not None:
-                    scores[excluded_row_ids[first : first + 1024, None] == ids] = np.inf
-                limits = scores.min(axis=1) + 4e-12 * (norms.max() + np.square(queries).sum(axis=1))
-                patch, row = np.nonzero(scores <= np.minimum(limits, 1e300)[:, None])
-                patch += first
-                distances = compute_distances(patches[patch], rows[row])
-                order = np.lexsort((ids[row], distances, patch))
-                order = order[np.unique(patch[order], return_index=True)[1]]
-                patch, distances, found = patch[order], distances[order], ids[row[order]]
-                tied = (distances == best[patch]) & (found < best_ids[patch])
-                better = (distances < best[patch]) | tied
-                best[patch[better]], best_ids[patch[better]] = distances[better], found[better]
-    if upper_bounds is not None:
-        best_ids[best > upper_bounds] = -1
-        best[best > upper_bounds] = np.inf
+        if patches.shape != (count, index.dimension):
+            raise InvalidInputError(
+                f"patches has shape {patches.shape}; expected (patch_count, {index.dimension})"
+            )
+    if top_count is not None and top_count < 1:
+        raise InvalidInputError(f"top_count is {top_count}; expected at least 1")
+    search = Search(
+        parts=[part for index in indexes for part in index._parts],
+        patches=patches,
+        distances=_copy_per_patch(upper_bounds, np.float64(np.inf), count, "upper_bounds"),
+        row_ids=np.full(count, -1, np.int64),
+        excluded_row_ids=_copy_per_patch(excluded_row_ids, np.int64(-1), count, "excluded_row_ids"),
+        thread_count=thread_count,
+    )
+    if search.parts and top_count is not None and top_count < count:
+        search.find_farthest(top_count)
+    elif search.parts:
+        search.find_nearest()
+    distances, row_ids = search.get_results(), search.row_ids
     if top_count is not None:
-        dropped = np.argsort(-best, kind="stable")[top_count:]
-        best[dropped], best_ids[dropped] = np.nan, -1
-    return best, best_ids
+        dropped = np.argsort(-distances, kind="stable")[top_count:]
+        distances[dropped], row_ids[dropped] = np.nan, -1
+    return distances, row_ids
 
 
 def compile_kernels() -> None:
     """Compile every kernel, or load it from the cache."""
-    ExactIndex.build(np.zeros((1, 1))).search(np.zeros((1, 1)))
+    rows = np.eye(2, dtype=np.float32)
+    ExactIndex.build(rows).update(rows[:1], [2], [], thread_count=1).search(rows)
+    compute_distances(rows, rows)

@@ -1,0 +1,142 @@
+"""The last two stages of the cascade: 4-bit residual codes, then the canonical distance."""
+
+from __future__ import annotations
+
+import numpy as np
+from numba import int64
+
+from refbank.search.compiler import compile_function, compile_inline
+from refbank.search.distances import compute_pointer_distance
+from refbank.search.layout import LEAF_HEADER_BYTES, LEAF_ROWS
+from refbank.search.products import multiply_nibbles
+from refbank.search.projection import ABSOLUTE_MARGIN, ROUND_UP
+from refbank.search.simd import find_first_bit, prefetch_bytes
+from refbank.search.structs import Pointer, StructPointer, cast_pointer
+
+# Exceeds every distance between valid rows, and has a finite float32 square.
+MAX_BOUND = 4e18
+PREFETCHED_ROWS = 4
+
+
+@compile_inline
+def update_bound(search: StructPointer, query: StructPointer) -> None:
+    """Derive the float32 bound that the filters use from `query.distance`."""
+    if query.row_id >= 0 and query.distance < search.sufficient_distance:
+        query.bound = np.nan
+    else:
+        query.bound = min(query.distance, MAX_BOUND) * ROUND_UP + ABSOLUTE_MARGIN
+
+
+@compile_inline
+def update_slot(slot: StructPointer, bound: np.float32) -> None:
+    """Set the slot's thresholds for the query's current `bound`."""
+    slot.reach = bound + slot.error
+
+
+@compile_inline
+def get_leaf_block(segment: StructPointer, chunk: StructPointer, rank: int, leaf: int) -> Pointer:
+    """Return the header and codes of leaf number `leaf` of `chunk`."""
+    return segment.codes + (chunk.code_start + leaf * (LEAF_HEADER_BYTES + LEAF_ROWS * rank))
+
+
+@compile_inline
+def _is_within_reach(candidate: StructPointer, slot: StructPointer) -> bool:
+    reach = slot.reach + candidate.error
+    return bool(candidate.score <= reach * reach)
+
+
+@compile_function
+def verify_candidates(search: StructPointer, segment: StructPointer, count: int) -> None:
+    """Compute the distance of each candidate that is still within reach when its turn comes.
+
+    Each slot's most promising candidate goes first, because it usually eliminates the others.
+    """
+    workspace, dimension = search.workspace, search.dimension
+    candidates, slots = workspace.candidates, workspace.slots
+    for index in range(count):
+        slots[candidates[index].slot].best_candidate = index
+    for index in range(count):
+        slot = slots[candidates[index].slot]
+        if candidates[index].score < candidates[slot.best_candidate].score:
+            slot.best_candidate = index
+    pending = workspace.pending
+    for is_best in (True, False):
+        pending_count = 0
+        for index in range(count):
+            slot = slots[candidates[index].slot]
+            pending[pending_count] = index
+            is_due = (slot.best_candidate == index) == is_best
+            pending_count += is_due & _is_within_reach(candidates[index], slot)
+        for position in range(-PREFETCHED_ROWS, pending_count):
+            if position + PREFETCHED_ROWS < pending_count:
+                row = candidates[pending[position + PREFETCHED_ROWS]].row
+                prefetch_bytes(segment.vectors + row * dimension, 4 * dimension)
+                prefetch_bytes(segment.row_ids + row, 1)
+            if position < 0:
+                continue
+            candidate = candidates[pending[position]]
+            slot = slots[candidate.slot]
+            if not _is_within_reach(candidate, slot):
+                continue
+            workspace.counters.verifications += 1
+            query, patch = workspace.queries[slot.query], search.patches + slot.query * dimension
+            vector = segment.vectors + candidate.row * dimension
+            distance = compute_pointer_distance(patch, vector, dimension)
+            row_id = segment.row_ids[candidate.row]
+            if distance > query.distance or row_id == query.excluded_row_id:
+                continue
+            if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
+                query.distance, query.row_id = distance, row_id
+                update_bound(search, query)
+                update_slot(slot, query.bound)
+
+
+@compile_function
+def refine_hits(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    cell_index: int,
+    hit_count: int,
+) -> None:
+    """Bound the distance of every row in the hit queue more tightly, and verify the survivors."""
+    workspace, cell = search.workspace, partition.cells[cell_index]
+    candidates, slots, chunk = workspace.candidates, workspace.slots, segment.chunks[cell_index]
+    half_width, has_basis = partition.width >> 1, cell.basis_start >= 0
+    residuals = segment.residuals[chunk.residual_start - chunk.row_start]
+    nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
+    count = int64(0)
+    for hit_index in range(hit_count):
+        hit, products = workspace.hits[hit_index], workspace.hit_products + hit_index * LEAF_ROWS
+        slot, leaf, mask = slots[hit.slot], segment.leaves[chunk.leaf_start + hit.leaf], hit.mask
+        factor = slot.factor * leaf.scale
+        terms = cast_pointer(get_leaf_block(segment, chunk, cell.rank, hit.leaf), np.float32)
+        while mask:
+            lane = find_first_bit(mask)
+            mask &= mask - 1
+            candidate, row = candidates[count], leaf.row_start + lane
+            count += 1
+            candidate.slot, candidate.row = hit.slot, row
+            candidate.score = slot.term + factor * products[lane]
+            if has_basis:
+                prefetch_bytes(nibbles + row * half_width, half_width)
+                prefetch_bytes(residuals[row], 1)
+            else:
+                candidate.score += terms[lane]
+                candidate.error = leaf.error
+    if has_basis:
+        workspace.counters.refinements += count
+        survivor_count, slot_offsets = int64(0), workspace.slot_offsets
+        for index in range(count):
+            slot_index, row = candidates[index].slot, candidates[index].row
+            slot, residual, survivor = slots[slot_index], residuals[row], candidates[survivor_count]
+            offsets = slot_offsets + slot_index * 2 * half_width
+            product = multiply_nibbles(nibbles + row * half_width, offsets, half_width)
+            score = (np.float32(product) + slot.nibble_bias) * (slot.nibble_factor * residual.scale)
+            score += residual.squared_norm - slot.nibble_error * residual.residual_norm
+            survivor.score, survivor.error = candidates[index].score + score, residual.error
+            survivor.slot, survivor.row = slot_index, row
+            survivor_count += _is_within_reach(survivor, slot)
+        count = survivor_count
+    if count:
+        verify_candidates(search, segment, count)

@@ -1,0 +1,179 @@
+"""Immutable rows encoded in the cells of a partition."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.encoding import ENCODE_TASK, allocate_encoding_buffers, encode_leaves
+from refbank.search.layout import (
+    BOX_AXES,
+    BOX_BLOCK_SIZE,
+    BOX_LANES,
+    CHUNK,
+    LEAF,
+    LEAF_HEADER_BYTES,
+    LEAF_ROWS,
+    RESIDUAL,
+    SEGMENT,
+    count_blocks,
+)
+from refbank.search.ordering import order_rows
+from refbank.search.partition import NORM_COLUMN, Indices, Partition
+from refbank.search.structs import allocate_aligned, create_struct
+from refbank.search.threads import run_in_ranges
+from refbank.vectors import VectorIds, Vectors
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The arrays of `layout.SEGMENT`, each cell's radius, and the positions in row id order."""
+
+    chunks: NDArray[Any]
+    leaves: NDArray[Any]
+    live_masks: NDArray[np.int64]
+    boxes: NDArray[np.float32]
+    codes: NDArray[np.uint8]
+    residuals: NDArray[Any]
+    nibbles: NDArray[np.uint8]
+    vectors: Vectors
+    row_ids: VectorIds
+    radii: NDArray[np.float32]
+    id_order: NDArray[np.int32]
+
+    @cached_property
+    def live_count(self) -> int:
+        return int(np.bitwise_count(self.live_masks.view(np.uint64)).sum())
+
+    def get_live_positions(self) -> Indices:
+        """Return the positions of the rows that have not been removed."""
+        bits = np.flatnonzero(np.unpackbits(self.live_masks.view(np.uint8), bitorder="little"))
+        positions: Indices = self.leaves["row_start"][bits // LEAF_ROWS] + bits % LEAF_ROWS
+        return positions
+
+    def get_labels(self, positions: Indices) -> Indices:
+        """Return the cell of the row at each position."""
+        return np.searchsorted(self.chunks["row_start"], positions, side="right") - 1
+
+    def find_rows(self, row_ids: VectorIds) -> tuple[NDArray[np.bool_], Indices]:
+        """Return which of `row_ids` are live in this segment, and the positions of those."""
+        # A binary search; np.searchsorted would first convert all of `id_order` to int64.
+        ranks, size = np.zeros(len(row_ids), np.int64), len(self.row_ids)
+        while size > 1:
+            half = size // 2
+            ranks += half * (self.row_ids[self.id_order[ranks + half]] <= row_ids)
+            size -= half
+        positions = self.id_order[ranks].astype(np.int64)
+        leaves, bits = self._locate_bits(positions)
+        is_live = (self.row_ids[positions] == row_ids) & (self.live_masks[leaves] & bits != 0)
+        return is_live, positions[is_live]
+
+    def remove_rows(self, positions: Indices) -> Segment:
+        """Return a segment that shares all arrays except the live masks."""
+        if len(positions) == 0:
+            return self
+        live_masks = self.live_masks.copy()
+        leaves, bits = self._locate_bits(positions)
+        np.bitwise_and.at(live_masks, leaves, ~bits)
+        return replace(self, live_masks=live_masks)
+
+    def _locate_bits(self, positions: Indices) -> tuple[Indices, Indices]:
+        chunks = self.chunks[self.get_labels(positions)]
+        leaves, lanes = np.divmod(positions - chunks["row_start"], LEAF_ROWS)
+        return chunks["leaf_start"] + leaves, np.int64(1) << lanes
+
+    def get_fields(self) -> dict[str, NDArray[Any]]:
+        """Return the fields of `layout.SEGMENT`."""
+        return {name: getattr(self, name) for name in SEGMENT.fields}
+
+
+def encode_segment(
+    partition: Partition, vectors: Vectors, row_ids: VectorIds, labels: Indices, thread_count: int
+) -> Segment:
+    """Copy and encode at least one row; `labels` holds each row's cell."""
+    cells = partition.cells
+    order, measurements = order_rows(partition, vectors, labels, thread_count)
+    row_counts = np.bincount(labels, minlength=len(cells))
+    leaf_counts = count_blocks(row_counts, LEAF_ROWS)
+    group_counts = count_blocks(leaf_counts, BOX_LANES)
+    has_basis = cells["basis_start"] >= 0
+    sizes = {
+        "row_start": row_counts,
+        "leaf_start": leaf_counts,
+        "code_start": leaf_counts * (LEAF_HEADER_BYTES + LEAF_ROWS * cells["rank"]),
+        "box_start": (count_blocks(group_counts, BOX_LANES) + group_counts) * BOX_BLOCK_SIZE,
+        "residual_start": row_counts * has_basis,
+    }
+    chunks = CHUNK.allocate(len(cells))
+    chunks["leaf_count"] = leaf_counts
+    for name, counts in sizes.items():
+        chunks[name] = np.cumsum(counts) - counts
+    radii = np.zeros(len(cells), np.float32)
+    used = row_counts > 0
+    radii[used] = np.maximum.reduceat(measurements[:, NORM_COLUMN], chunks["row_start"][used])
+    del measurements
+
+    leaf_cells = np.repeat(np.arange(len(cells)), leaf_counts)
+    leaf_numbers = np.arange(len(leaf_cells)) - chunks["leaf_start"][leaf_cells]
+    leaves = LEAF.allocate(len(leaf_cells))
+    leaves["cell"] = leaf_cells
+    leaves["row_start"] = chunks["row_start"][leaf_cells] + LEAF_ROWS * leaf_numbers
+    leaf_sizes = np.minimum(LEAF_ROWS, row_counts[leaf_cells] - LEAF_ROWS * leaf_numbers)
+    residual_count = sizes["residual_start"].sum()
+    ordered_ids = row_ids[order]
+    segment = Segment(
+        chunks=chunks,
+        leaves=leaves,
+        live_masks=~(np.int64(-2) << (leaf_sizes - 1)),
+        boxes=allocate_aligned(sizes["box_start"].sum(), np.float32),
+        codes=allocate_aligned(sizes["code_start"].sum(), np.uint8),
+        residuals=RESIDUAL.allocate(residual_count),
+        nibbles=allocate_aligned(residual_count * partition.width // 2, np.uint8),
+        vectors=allocate_aligned(vectors.size, np.float32).reshape(vectors.shape),
+        row_ids=ordered_ids,
+        radii=radii,
+        id_order=np.argsort(ordered_ids).astype(np.int32),
+    )
+    leaf_boxes = np.empty((len(leaves), 2, BOX_AXES), np.float32)
+    leaf_boxes[:, 0], leaf_boxes[:, 1] = np.inf, -np.inf
+
+    def process_range(start: int, end: int) -> None:
+        rows = slice(leaves["row_start"][start], leaves["row_start"][end - 1] + leaf_sizes[end - 1])
+        # mode="raise" would write to a temporary copy first.
+        np.take(vectors, order[rows], axis=0, out=segment.vectors[rows], mode="clip")
+        create_struct(
+            ENCODE_TASK,
+            partition=partition.struct,
+            segment=create_struct(SEGMENT, **segment.get_fields()),
+            leaf_start=start,
+            leaf_end=end,
+            leaf_sizes=leaf_sizes,
+            leaf_boxes=leaf_boxes,
+            **allocate_encoding_buffers(partition.width, cells["rank"][has_basis].max(initial=0)),
+        ).run_kernel(encode_leaves)
+
+    run_in_ranges(process_range, len(leaves), thread_count)
+    _arrange_boxes(segment, leaf_boxes, leaf_numbers)
+    return segment
+
+
+def _arrange_boxes(
+    segment: Segment, leaf_boxes: NDArray[np.float32], leaf_numbers: Indices
+) -> None:
+    """Write the box blocks. An unused lane is at an infinite distance from every query."""
+    blocks = segment.boxes.reshape(-1, BOX_AXES, 2, BOX_LANES).transpose(0, 3, 2, 1)
+    segment.boxes[:] = np.inf
+    chunks = segment.chunks[segment.leaves["cell"]]
+    first_blocks = chunks["box_start"] // BOX_BLOCK_SIZE
+    groups, lanes = np.divmod(leaf_numbers, BOX_LANES)
+    group_block_counts = count_blocks(chunks["leaf_count"], BOX_LANES**2)
+    blocks[first_blocks + group_block_counts + groups, lanes] = leaf_boxes
+    starts = np.flatnonzero(lanes == 0)
+    block_numbers, group_lanes = np.divmod(groups[starts], BOX_LANES)
+    for side, operation in enumerate((np.minimum, np.maximum)):
+        bounds = operation.reduceat(leaf_boxes[:, side], starts)
+        blocks[first_blocks[starts] + block_numbers, group_lanes, side] = bounds

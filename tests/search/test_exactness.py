@@ -1,0 +1,166 @@
+"""Search results equal a brute-force scan bit for bit. test_paths.py reruns this per CPU path."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+from numpy.testing import assert_allclose, assert_array_equal
+
+from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search.workspace import BATCH_QUERIES
+from refbank.testing.mixture import PROFILES, Mixture
+from refbank.vectors import MAX_MAGNITUDE
+
+SEEDS = st.integers(0, 2**32)
+LARGEST_VALUE = float(np.nextafter(np.float32(MAX_MAGNITUDE), np.float32(0)))
+
+
+def convert_to_valid_rows(values):
+    return np.clip(values, -LARGEST_VALUE, LARGEST_VALUE).astype(np.float32)
+
+
+def create_patches(rng, rows, count):
+    """Return bank rows, midpoints between rows, and rows displaced by every magnitude."""
+    first, second = rows[rng.integers(len(rows), size=(2, count))].astype(np.float64)
+    spread = np.median(np.abs(first - second))
+    noise = rng.standard_normal(first.shape) * spread * 10 ** rng.uniform(-5, 2, (count, 1))
+    kinds = rng.integers(4, size=(count, 1))
+    patches = np.select([kinds == 0, kinds == 1], [first, (first + second) / 2], first + noise)
+    return convert_to_valid_rows(patches)
+
+
+@settings(max_examples=120, deadline=None)
+@given(
+    seed=SEEDS,
+    row_count=st.sampled_from([1, 2, 63, 65, 1025, 2500, 6000]),
+    dimension=st.sampled_from([1, 2, 3, 16, 17, 33, 64, 100, 129, 256]),
+    kind=st.sampled_from(["subspaces", "noiseless", "gaussian", "grid", "heavy_tails", "sparse"]),
+    scale=st.sampled_from([1e-30, 1e-12, 1e-3, 1.0, 1.0, 1e6, 1e15]),
+    offset=st.sampled_from([0.0, 0.0, 1e3, 1e6]),
+    outlier_factor=st.sampled_from([1.0, 1e3, 1e12]),
+    has_duplicates=st.booleans(),
+    shard_count=st.sampled_from([1, 1, 3]),
+)
+def test_search_equals_brute_force(
+    search_by_brute_force,
+    sample_subspace_mixture,
+    seed,
+    row_count,
+    dimension,
+    kind,
+    scale,
+    offset,
+    outlier_factor,
+    has_duplicates,
+    shard_count,
+):
+    rng, shape = np.random.default_rng(seed), (row_count, dimension)
+    values = {
+        "subspaces": lambda: sample_subspace_mixture(rng, *shape, rank=rng.integers(1, 40)),
+        "noiseless": lambda: sample_subspace_mixture(rng, *shape, rank=2, noise=0),
+        "gaussian": lambda: rng.standard_normal(shape),
+        "grid": lambda: rng.integers(3, size=shape) * (np.arange(dimension) < 8),
+        "heavy_tails": lambda: rng.standard_cauchy(shape),
+        "sparse": lambda: rng.exponential(size=shape) * (rng.random(shape) < 0.05),
+    }[kind]().astype(np.float64)
+    values[rng.integers(row_count, size=3)] *= outlier_factor
+    if has_duplicates:
+        values = values[rng.integers(row_count // 2 + 1, size=row_count) % row_count]
+    rows = convert_to_valid_rows(values * scale + offset)
+    row_ids, shards = rng.permutation(row_count) * 7, rng.integers(shard_count, size=row_count)
+    indexes = [
+        ExactIndex.build(rows[shards == shard], row_ids=row_ids[shards == shard])
+        for shard in range(shard_count)
+    ]
+    patches = create_patches(rng, rows, 30)
+
+    expected = search_by_brute_force(rows, row_ids, patches)
+    for actual_array, expected_array in zip(
+        search_indexes(indexes, patches), expected, strict=True
+    ):
+        assert_array_equal(actual_array, expected_array)
+    # A bound equal to the answer leaves no slack that could hide a margin that is too small.
+    assert_array_equal(search_indexes(indexes, patches, upper_bounds=expected[0])[1], expected[1])
+
+
+@settings(max_examples=150, deadline=None)
+@given(
+    arrays(
+        np.float32,
+        st.tuples(st.integers(2, 12), st.integers(1, 20)),
+        elements=st.floats(-LARGEST_VALUE, LARGEST_VALUE, width=32),
+    )
+)
+def test_search_is_exact_for_any_valid_floats(search_by_brute_force, values):
+    rows = values[1:]
+    distances, row_ids = search_indexes([ExactIndex.build(rows)], values)
+    expected_distances, expected_ids = search_by_brute_force(rows, np.arange(len(rows)), values)
+    assert_array_equal(distances, expected_distances)
+    assert_array_equal(row_ids, expected_ids)
+
+
+@pytest.mark.parametrize("dimension", [64, 256, 1000])
+def test_every_row_is_found_at_its_own_distance(sample_subspace_mixture, dimension):
+    """The tightest test of each bound: patches next to rows, searched with no slack."""
+    rng = np.random.default_rng(dimension)
+    rows = sample_subspace_mixture(rng, 5000, dimension, component_count=2, rank=20)
+    index = ExactIndex.build(rows)
+    directions = rows[rng.permutation(len(rows))] - rows
+    for step in 0.0, 1e-4, 1e-2:
+        patches = (rows + step * directions).astype(np.float32)
+        bounds = compute_distances(patches, rows)
+        assert_array_equal(search_indexes([index], patches, upper_bounds=bounds)[0], bounds)
+
+
+@pytest.mark.parametrize("dimension", [127, 4096])
+def test_extreme_codes_do_not_saturate(search_by_brute_force, dimension):
+    rng = np.random.default_rng(0)
+    signs = np.where(rng.random((300, dimension)) < np.linspace(0, 1, 300)[:, None], 1, -1)
+    rows, patches = signs[::2].astype(np.float32), signs[1::2].astype(np.float32)
+    expected_distances, expected_ids = search_by_brute_force(rows, np.arange(150), patches)
+    distances, row_ids = search_indexes([ExactIndex.build(rows)], patches)
+    assert_array_equal(distances, expected_distances)
+    assert_array_equal(row_ids, expected_ids)
+
+
+def test_largest_dimension_with_a_basis(search_by_brute_force, sample_subspace_mixture):
+    rng = np.random.default_rng(0)
+    rows = sample_subspace_mixture(rng, 2200, 4096, component_count=2)
+    index, patches = ExactIndex.build(rows), create_patches(rng, rows, 12)
+    assert len(index.get_arrays()["bases"]) > 0
+    expected_distances, _ = search_by_brute_force(rows, np.arange(len(rows)), patches)
+    assert_array_equal(search_indexes([index], patches)[0], expected_distances)
+
+
+@pytest.mark.parametrize("profile", PROFILES)
+def test_profiles_match_a_float64_scan(profile):
+    mixture = Mixture(profile, 0)
+    rows = mixture.sample_patches(24_000, 0, 0)
+    patches = np.concatenate([mixture.sample_image(1, stream, 40) for stream in (1, 2)])
+    assert len(patches) > BATCH_QUERIES
+    wide_rows = rows.astype(np.float64)
+    norms = np.square(wide_rows).sum(axis=1)
+    expected_ids = np.concatenate(
+        [(norms - 2 * block @ wide_rows.T).argmin(axis=1) for block in np.split(patches, 8)]
+    )
+    distances, row_ids = ExactIndex.build(rows, thread_count=2).search(patches)
+    assert_array_equal(row_ids, expected_ids)
+    assert_allclose(distances, np.linalg.norm(wide_rows[row_ids] - patches, axis=1), rtol=1e-7)
+
+
+@pytest.mark.parametrize("dimension", [1, 15, 16, 37, 256, 4096])
+def test_canonical_distance_has_the_documented_summation_order(dimension):
+    rng = np.random.default_rng(dimension)
+    shape = 2, 200, dimension
+    first, second = (rng.standard_normal(shape) * 10 ** rng.uniform(-6, 6, shape)).astype("f4")
+    squares = np.square(first.astype(np.float64) - second)
+    lanes, vector_end = np.zeros((200, 16)), dimension // 16 * 16
+    for start in range(0, vector_end, 16):
+        lanes += squares[:, start : start + 16]
+    for half in 8, 4, 2, 1:
+        lanes = lanes[:, :half] + lanes[:, half:]
+    for column in range(vector_end, dimension):
+        lanes[:, 0] += squares[:, column]
+    assert_array_equal(compute_distances(first, second), np.sqrt(lanes[:, 0]))
+    assert_array_equal(compute_distances(second, first), np.sqrt(lanes[:, 0]))

@@ -1,0 +1,34 @@
+"""Runs the exactness tests on the instruction sets that this process does not use."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from refbank.search.compiler import INSTRUCTION_SET
+
+TARGETS = {
+    "avx2": {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma,+bmi,+bmi2"},
+    "portable": {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""},
+}
+OLDER_PATHS = {"avx512_vnni": ["avx2", "portable"], "avx2": ["portable"], "portable": []}
+RUN_TESTS = """
+import sys, pytest
+from refbank.search.compiler import INSTRUCTION_SET
+assert INSTRUCTION_SET == sys.argv[1], INSTRUCTION_SET
+sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", sys.argv[2]]))
+"""
+
+
+@pytest.mark.parametrize("instruction_set", OLDER_PATHS[INSTRUCTION_SET])
+def test_path_is_exact(instruction_set):
+    test_path = Path(__file__).with_name("test_exactness.py")
+    result = subprocess.run(
+        [sys.executable, "-c", RUN_TESTS, instruction_set, str(test_path)],
+        env=os.environ | TARGETS[instruction_set],
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -1,6 +1,8 @@
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -56,6 +58,39 @@ def test_lifecycle_and_reopening(tmp_path, metadata, create_rows):
     with LocalCluster(tmp_path) as cluster:
         assert (cluster.endpoints, cluster.metadata) == (endpoints, metadata)
         assert cluster.create_client().list_contribution_ids("door") == [receipt.contribution_id]
+
+
+def test_rolling_restart_refuses_no_query(tmp_path, create_rows):
+    rows, is_finished = create_rows(500, 0), threading.Event()
+    with LocalCluster(tmp_path, 3, "etcd", tls=True) as cluster, ThreadPoolExecutor() as executor:
+        client = cluster.create_client()
+        client.create_part_type("door", 16)
+        client.wait_until_published(
+            client.submit_contribution("door", rows, station_id="s1", sequence=1)
+        )
+
+        def score_until_finished():
+            query_count = 0
+            while not is_finished.wait(0.02):
+                assert client.score_patches("door", rows, timeout_seconds=5).distances.max() == 0
+                query_count += 1
+            return query_count
+
+        def is_redundant():
+            status = client.get_status()
+            is_admitted = all(node.live and node.admitted for node in status.nodes)
+            return is_admitted and status.part_types[0].live_replica_count >= 2
+
+        scoring = executor.submit(score_until_finished)
+        try:
+            for index in range(3):
+                wait_until(is_redundant)
+                cluster.stop_node(index)
+                cluster.start_node(index)
+                cluster.wait_until_ready()
+        finally:
+            is_finished.set()
+        assert scoring.result() > 0
 
 
 def test_per_node_options(tmp_path):

@@ -70,6 +70,18 @@ def test_moved_bundle_runs_with_the_node_command(cli):
     ports.close()
 
 
+def test_node_refuses_an_incomplete_bundle(cli):
+    cli.read_text("cluster", "init", "localhost")
+    directory = Path("refbank-cluster/nodes/node-0")
+    config_path, arguments = directory / "node.toml", ("node", "--config", directory / "node.toml")
+    (directory / "node.key").unlink()
+    assert "node.key" in cli.read_error(*arguments)
+    (directory / "cluster.secret").write_text("\n")
+    assert "cluster.secret is empty" in cli.read_error(*arguments)
+    config_path.write_text(config_path.read_text().replace('"data"', '""'))
+    assert "data_directory" in cli.read_error(*arguments)
+
+
 def test_init_from_hosts(cli):
     result = cli.read_json("cluster", "init", "a.example", "192.0.2.2:8000", "c.example")
     urls = ["https://a.example:7700", "https://192.0.2.2:8000", "https://c.example:7700"]

@@ -26,6 +26,8 @@ def read_config_file(path: Path, config_type: type[T]) -> T:
     """Parse the UTF-8 TOML file at `path`, resolving relative paths against its directory."""
 
     def resolve_path(_: type, value: Any) -> Path:
+        if not isinstance(value, str) or not value:
+            raise ValueError(f"Expected a path, got {value!r}")
         return path.absolute().parent / Path(value).expanduser()
 
     try:

@@ -54,6 +54,12 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def read_secret(self) -> str:
         return self.secret_file.read_text().strip()
 
+    def check_files(self) -> None:
+        """Refuse an incomplete bundle. With an empty secret, anyone could sign a token."""
+        for field in ("secret_file", "ca_certificate", "certificate", "private_key"):
+            if not (path := getattr(self, field)).read_bytes().strip():
+                raise InvalidInputError(f"{field}={path} is empty")
+
 
 def read_node_config(path: Path) -> NodeConfig:
     return read_config_file(path, NodeConfig)

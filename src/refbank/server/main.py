@@ -83,6 +83,7 @@ async def _serve(config: NodeConfig) -> None:
 def run_node(config_path: Path) -> None:
     """Run a node until SIGTERM or SIGINT."""
     config = read_node_config(config_path)
+    config.check_files()
     configure_logging(config.node_id)
     _configure_process()
     with lock_directory(config.data_directory):

@@ -23,11 +23,11 @@ from refbank.testing.mixture import DIMENSION, Mixture
 from refbank.vectors import convert_to_rows
 
 PART_TYPE = "door-panel"
-CAPACITY = 2500
+CAPACITY = 2000
 NODE_COUNT = 5
 STATION_COUNT = 8
 ROUND_COUNT = 3
-PATCHES_PER_ROUND = 2400
+PATCHES_PER_ROUND = 1600
 CALIBRATION_PART_COUNT = 40
 FALSE_REJECT_RATE = 0.05
 INSPECTED_PART_COUNT = 20  # normal ones, and as many defective ones

@@ -32,6 +32,7 @@ _PORTABLE_FAULTS: list[Fault] = [
     process_faults.pause_majority,
     process_faults.hide_shard,
     disk_faults.empty_disks,
+    disk_faults.empty_disk_during_outage,
     disk_faults.restore_disks,
     disk_faults.form_stale_majority,
     disk_faults.corrupt_stopped_disks,
@@ -49,6 +50,8 @@ _ETCD_FAULTS: list[Fault] = [
     process_faults.kill_etcd_leader,
     process_faults.pause_etcd_leader,
     process_faults.pause_etcd_process,
+    disk_faults.corrupt_etcd_records,
+    disk_faults.kill_all_during_rejoin,
 ]
 _NETWORK_FAULTS: list[Fault] = [
     network_faults.partition_minority,

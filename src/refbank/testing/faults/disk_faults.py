@@ -6,6 +6,8 @@ import contextlib
 import io
 import itertools
 import logging
+import os
+import re
 import shutil
 import threading
 import time
@@ -18,7 +20,8 @@ from blake3 import blake3
 
 from refbank.client.sync_client import Client
 from refbank.protocol.ledger import LedgerChunk
-from refbank.testing.faults import audit
+from refbank.server.cluster import keys
+from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
 from refbank.testing.faults.sandbox import Disk, run_command
@@ -26,6 +29,7 @@ from refbank.testing.faults.testbed import FaultTestbed
 
 _CORRUPT_BLOB_COUNT = 24
 _DIGEST_LENGTH = 64
+_REJOIN_FAILPOINTS = ("rejoin-after-removal", "rejoin-after-learner", "rejoin-after-generation")
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +65,29 @@ def restart_with_empty_disks(testbed: FaultTestbed, indices: Sequence[int]) -> N
 
 def empty_disks(testbed: FaultTestbed) -> None:
     restart_with_empty_disks(testbed, testbed.choose_minority())
+    testbed.expect_publishing()
+
+
+def empty_disk_during_outage(testbed: FaultTestbed) -> None:
+    """A node rejoins while another is down, and then counts toward a bare majority."""
+    absent, emptied, *others = testbed.choose_nodes(len(testbed.voters) // 2 + 1)
+    testbed.kill_nodes([absent])
+    restart_with_empty_disks(testbed, [emptied])
+    testbed.expect_recovery([index for index in testbed.nodes if index != absent])
+    testbed.kill_nodes(others)
+    testbed.expect_publishing()
+    testbed.start_nodes(testbed.nodes)
+
+
+def kill_all_during_rejoin(testbed: FaultTestbed) -> None:
+    armed_path = testbed.failpoint_directory / f"{testbed.rng.choice(_REJOIN_FAILPOINTS)}.stop"
+    armed_path.touch()
+    restart_with_empty_disks(testbed, testbed.choose_minority())
+    targets.wait_until_triggered(armed_path)
+    logger.info("killing all nodes at %s", armed_path.stem)
+    with testbed.allow_lost_quorum():
+        testbed.kill_nodes(testbed.nodes)
+        testbed.start_nodes(testbed.nodes)
     testbed.expect_publishing()
 
 
@@ -144,6 +171,29 @@ def corrupt_running_disks(testbed: FaultTestbed) -> None:
     testbed.expect_publishing()
     testbed.kill_nodes(indices)
     testbed.start_nodes(indices)
+
+
+def corrupt_etcd_records(testbed: FaultTestbed) -> None:
+    """Corrupt records that a commit is about to compare, in one running etcd member's file.
+
+    A bit at a random offset almost always lies in a free page or in a superseded revision.
+    """
+    merger = targets.stop_active_merger(testbed)
+    index = testbed.rng.choice([merger, *testbed.choose_nodes(1)])
+    key = testbed.rng.choice([keys.LEASES, keys.HEADS, keys.PENDING, keys.TAILS, keys.PART_TYPES])
+    relative_offset, mask = testbed.rng.randrange(48), 1 << testbed.rng.randrange(8)
+    logger.info("corrupting byte %d of the %s records of node-%d", relative_offset, key, index)
+    time.sleep(0.3)  # etcd writes its database file in batches.
+    (path,) = testbed.cluster.get_data_directory(index).glob("etcd/**/snap/db")
+    with path.open("r+b", buffering=0) as file:
+        content = file.read()
+        for match in re.finditer(key.encode(), content):
+            offset = min(match.start() + relative_offset, len(content) - 1)
+            os.pwrite(file.fileno(), bytes([content[offset] ^ mask]), offset)
+    testbed.cluster.resume_node(merger)
+    testbed.expect_publishing()
+    testbed.kill_nodes([index])
+    testbed.start_nodes([index])
 
 
 @contextlib.contextmanager

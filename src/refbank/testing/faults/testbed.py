@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import logging
 import os
 import random
@@ -243,33 +244,26 @@ class FaultTestbed:
             )
             raise audit.PromiseError("P1", f"nodes {indices} returned {receipt} without a majority")
 
-    def _list_unrecovered(self) -> list[str]:
-        for index in self.nodes:
-            if not self.cluster.is_node_running(index):
-                raise audit.PromiseError("recovery", f"node-{index} exited by itself")
+    def _list_unrecovered(self, index: int, client: RecordingClient) -> list[str]:
+        if not self.cluster.is_node_running(index):
+            raise audit.PromiseError("recovery", f"node-{index} exited by itself")
+        try:
+            client.get_manifest(PART_TYPES[0].name, timeout_seconds=2.0)
+            statuses = client.get_status(timeout_seconds=5.0).nodes
+        except UnavailableError as error:
+            return [f"node-{index} does not answer: {error}"]
+        if any(s.member.node_id == f"node-{index}" and s.admitted for s in statuses):
+            return []
+        return [f"node-{index} is not admitted"]
+
+    def expect_recovery(self, indices: Sequence[int] = ()) -> None:
+        """The nodes, by default all, are admitted, and each can read the head from a quorum."""
+        started_at = time.monotonic()
+        for index in indices or self.nodes:
+            with self.create_client([index]) as client:
+                list_problems = functools.partial(self._list_unrecovered, index, client)
+                audit.wait_until_resolved("recovery", list_problems)
         for plant in self.plants:
             if not plant.is_running:
                 raise audit.PromiseError("recovery", f"{plant.directory.name} exited by itself")
-        try:
-            statuses = self.client.get_status(timeout_seconds=5.0).nodes
-        except UnavailableError as error:
-            return [f"there is no status: {error}"]
-        admitted_ids = {s.member.node_id for s in statuses if s.live and s.admitted}
-        return [f"node-{i} is not admitted" for i in self.nodes if f"node-{i}" not in admitted_ids]
-
-    def expect_recovery(self) -> None:
-        """All members are admitted again, and each can read the head from a quorum."""
-        started_at = time.monotonic()
-        for index in self.nodes:
-            with self.create_client([index]) as client:
-
-                def list_problems(client: RecordingClient = client) -> list[str]:
-                    try:
-                        client.get_manifest(PART_TYPES[0].name, timeout_seconds=2.0)
-                    except UnavailableError as error:
-                        return [*self._list_unrecovered(), f"no head: {error}"]
-                    return []
-
-                audit.wait_until_resolved("recovery", list_problems)
-        audit.wait_until_resolved("recovery", self._list_unrecovered)
         logger.info("recovered after %.1f s", time.monotonic() - started_at)

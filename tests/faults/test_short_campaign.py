@@ -1,0 +1,90 @@
+"""The short fault set. Each class is one run, so that pytest-xdist can run them in parallel."""
+
+import subprocess
+import sys
+
+import pytest
+
+from refbank.testing.faults.runner import run_faults
+from refbank.testing.faults.sandbox import can_mount_disks, get_sandbox_prefix
+from refbank.testing.faults.testbed import RunOptions
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+def assert_promises_hold(tmp_path, options, fault_names):
+    report = run_faults(tmp_path / "run", options, fault_names)
+    assert report.violations == [], f"see {tmp_path}/run/faults.log"
+    assert report.fault_counts.keys() == set(fault_names)
+    assert report.version_count > len(fault_names)
+
+
+def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names):
+    probe = "from refbank.testing.faults.sandbox import *; n = Network(); n.add_host('probe')"
+    command = [*get_sandbox_prefix(), sys.executable, "-c", f"{probe}; n.heal_partitions()"]
+    if subprocess.run(["env", *command], capture_output=True).returncode != 0:
+        pytest.skip("needs unshare, nsenter, ip, nft and permission to create namespaces")
+    result = subprocess.run(
+        [
+            *(sys.executable, "-m", "refbank.testing.faults", "campaign", tmp_path),
+            *(f"--first-seed={seed}", "--run-count=1"),
+            *(f"--fault={name}" for name in fault_names),
+        ],
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.stdout.splitlines()[-1].startswith(f"{len(fault_names)} faults")
+
+
+class TestNodeCrashes:
+    def test_promises_hold(self, tmp_path):
+        fault_names = [
+            "kill_etcd_leader",
+            "pause_merger",
+            "kill@ingest-after-ledger-commit",
+            "kill@catalog-after-commit",
+            "kill_majority",
+            "kill_all",
+        ]
+        assert_promises_hold(tmp_path, RunOptions(seed=1), fault_names)
+
+
+class TestLostDisks:
+    def test_promises_hold(self, tmp_path):
+        fault_names = [
+            "restore_disks",
+            "corrupt_running_disks",
+            "form_stale_majority",
+            "kill@rejoin-after-learner",
+            "replace_dead_node",
+        ]
+        assert_promises_hold(tmp_path, RunOptions(seed=2), fault_names)
+
+
+class TestStationsOnSqlite:
+    def test_promises_hold(self, tmp_path):
+        fault_names = [
+            "kill@station-after-send",
+            "restore_station_disk",
+            "return_with_backlog",
+            "kill@publish-after-staging",
+            "hide_shard",
+            "empty_disks",
+            "pause_majority",
+        ]
+        options = RunOptions(seed=3, metadata="sqlite", node_count=3)
+        assert_promises_hold(tmp_path, options, fault_names)
+
+
+class TestPartitions:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["partition_etcd_leader", "drop_connections_one_way", "partition_all"]
+        assert_promises_hold_in_sandbox(tmp_path, 4, fault_names)
+
+
+@pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")
+class TestFailingDisks:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["cut_all_power", "fill_minority_disks", "fill_all_disks"]
+        assert_promises_hold_in_sandbox(tmp_path, 5, fault_names)

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 
 import pytest
 
@@ -364,6 +365,16 @@ async def test_killed_etcd_restarts_without_a_rejoin(create_cluster):
             await cluster.wait_until(lambda: not node.admission.is_admitted)
             await cluster.wait_until_admitted(node)
         assert node.repair_count == 0
+
+
+async def test_long_pause_of_the_node_is_not_a_failure_of_etcd(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 1.5)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        processes = [node.find_etcd() for node in cluster.nodes]
+        time.sleep(2.5)  # blocks the event loop of all nodes
+        await cluster.wait_for_progress(*cluster.nodes)
+        assert [node.find_etcd() for node in cluster.nodes] == processes
 
 
 async def test_unresponsive_etcd_is_replaced(create_cluster, monkeypatch):

@@ -100,8 +100,11 @@ async def test_cached_reads_are_snapshots_that_never_go_back(open_stores):
 async def test_largest_transaction_and_large_read(open_stores):
     async with open_stores() as (store, other_store, _):
         expected = {}
-        for batch in range(8):  # 8 MB in all: above gRPC's default limit of 4 MiB
-            puts = {f"large/{batch}/{index}": bytes([index]) * 10_000 for index in range(100)}
+        for batch in range(50):  # 5 MB in all: above gRPC's default limit of 4 MiB
+            puts = {f"large/{batch}/{index}": bytes([index]) * 1000 for index in range(100)}
             await store.transact(puts=puts)
             expected |= puts
         assert get_values(await other_store.transact(reads=["large/"])) == expected
+        assert get_values(await store.read_cached(["large/"])) == expected
+        result = await store.transact(puts={"large/last": b""}, reads=["large/", "absent/"])
+        assert get_values(result) == expected | {"large/last": b""}

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import base64
+import functools
 import ssl
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.storage.etcd_client import EtcdClient, Json
+from refbank.storage.etcd_client import EtcdClient, Json, RequestRejectedError
 from refbank.storage.metadata import Record, TransactionResult, get_key_range
 
 _VALUE_FORMAT_VERSION = 1
@@ -18,7 +19,10 @@ _HEADER_BYTES = 9
 # etcd 3.4 can answer a read-only transaction with stale data.
 _BARRIER_KEY = "barrier"
 
-ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+# The gateway of etcd 3.4.16 refuses a response above 4 MiB, so a prefix is read in pages.
+_PAGE_KEY_COUNT = 500
+
+Post = Callable[[str, Json], Awaitable[Json]]  # sends a path and a body to one member
 
 
 def _encode_value(key: str, value: bytes) -> bytes:
@@ -27,9 +31,9 @@ def _encode_value(key: str, value: bytes) -> bytes:
     return bytes([_VALUE_FORMAT_VERSION]) + checksum + value
 
 
-def decode_records(range_response: Json) -> dict[str, Record]:
+def _decode_records(items: Sequence[Json]) -> dict[str, Record]:
     records = {}
-    for item in range_response.get("kvs", ()):
+    for item in items:
         key = base64.b64decode(item.get("key", "")).decode(errors="replace")
         stored = base64.b64decode(item.get("value", ""))
         value = stored[_HEADER_BYTES:]
@@ -46,6 +50,10 @@ def _encode_range(key: str) -> Json:
     return dict(zip(("key", "range_end"), get_key_range(key), strict=True))
 
 
+def _encode_read(key: str) -> Json:
+    return {"request_range": {**_encode_range(key), "limit": _PAGE_KEY_COUNT, "serializable": True}}
+
+
 def _encode_condition(key: str, expected: int | bytes) -> Json:
     if isinstance(expected, bytes):
         return {"key": key.encode(), "target": "VALUE", "value": _encode_value(key, expected)}
@@ -60,7 +68,7 @@ def encode_transaction(
     reads: Sequence[str] = (),
 ) -> Json:
     """Return the body of a `kv/txn` request that always passes through the Raft log."""
-    read_operations = [{"request_range": _encode_range(key)} for key in reads]
+    read_operations = list(map(_encode_read, reads))
     return {
         "compare": [_encode_condition(*item) for item in (conditions or {}).items()],
         "success": [
@@ -75,12 +83,36 @@ def encode_transaction(
     }
 
 
-def decode_transaction(response: Json) -> TransactionResult:
-    records: dict[str, Record] = {}
-    for operation in response.get("responses", ()):
-        records.update(decode_records(operation.get("response_range", {})))
-    revision = int(response["header"]["revision"])
-    return TransactionResult(response.get("succeeded", False), revision, records)
+async def read_range(post: Post, start: bytes, end: bytes, revision: int) -> list[Json]:
+    """Return etcd's items with keys in [`start`, `end`) as they were at `revision`."""
+    items: list[Json] = []
+    while True:
+        body = {"key": start, "range_end": end, "revision": revision, "limit": _PAGE_KEY_COUNT}
+        page = await post("kv/range", {**body, "serializable": True})
+        items += page.get("kvs", ())
+        if not page.get("more"):
+            return items
+        start = _get_next_key(items)
+
+
+def _get_next_key(items: Sequence[Json]) -> bytes:
+    return base64.b64decode(items[-1]["key"]) + b"\0"
+
+
+async def run_transaction(post: Post, body: Json) -> TransactionResult:
+    response = await post("kv/txn", body)
+    succeeded, revision = response.get("succeeded", False), int(response["header"]["revision"])
+    operations, items = body["success" if succeeded else "failure"], []
+    for operation, result in zip(operations, response.get("responses", ()), strict=True):
+        page = result.get("response_range", {})
+        items += page.get("kvs", ())
+        if page.get("more"):
+            end = operation["request_range"]["range_end"]
+            try:
+                items += await read_range(post, _get_next_key(items), end, revision)
+            except RequestRejectedError as error:  # The transaction itself has been applied.
+                raise UnavailableError(str(error)) from error
+    return TransactionResult(succeeded, revision, _decode_records(items))
 
 
 class EtcdStore:
@@ -93,7 +125,9 @@ class EtcdStore:
 
     async def _send_transaction(self, body: Json, is_idempotent: bool) -> TransactionResult:
         async def send_to_member(endpoint: str) -> TransactionResult:
-            return decode_transaction(await self._client.post_request(endpoint, "kv/txn", body))
+            return await run_transaction(
+                functools.partial(self._client.post_request, endpoint), body
+            )
 
         return await self._client.call_any_member(send_to_member, is_idempotent=is_idempotent)
 
@@ -109,8 +143,8 @@ class EtcdStore:
         return await self._send_transaction(body, is_idempotent=not (puts or deletes))
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
-        reads = [{"request_range": {**_encode_range(key), "serializable": True}} for key in keys]
-        return await self._send_transaction({"success": reads}, is_idempotent=True)
+        body = {"success": list(map(_encode_read, keys))}
+        return await self._send_transaction(body, is_idempotent=True)
 
     async def close(self) -> None:
         await self._client.close()

@@ -32,7 +32,7 @@ from refbank.server.admission.progress import StaleDiskError
 from refbank.server.admission.state import EtcdOrigin, StateFile
 from refbank.server.admission.stores import is_voter
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
-from refbank.server.admission.wal import WalChecksum, WalReader, verify_wal
+from refbank.server.admission.wal import WalChecksum, WalReader, list_wal_files, verify_wal
 from refbank.server.concurrency import log_failure
 from refbank.server.config import NodeConfig
 from refbank.storage.etcd_store import encode_transaction
@@ -40,6 +40,7 @@ from refbank.storage.etcd_store import encode_transaction
 VERIFICATION_INTERVAL_SECONDS = 30.0
 # How long the member may fail while the others have a quorum, before it is replaced.
 MAX_FAILURE_SECONDS = 30.0
+_MIN_FAILURE_COUNT = 4
 _MAX_EXIT_COUNT = 3
 _MAX_LEARNER_SECONDS = 60.0
 _RESTART_DELAY_SECONDS = 0.3
@@ -54,7 +55,8 @@ async def clear_space_alarms(etcd: EtcdProcess) -> None:
     if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
         return
     logger.warning("etcd exceeded its space quota; compacting and defragmenting")
-    revision = (await etcd.post_request("kv/txn", encode_transaction()))["header"]["revision"]
+    # Above the quota, etcd refuses even a transaction that stores nothing.
+    revision = (await etcd.post_request("maintenance/status", {}))["header"]["revision"]
     with contextlib.suppress(UnavailableError):  # Another node may have compacted already.
         body = {"revision": revision, "physical": True}
         await etcd.post_request("kv/compaction", body, _DEFRAGMENT_TIMEOUT_SECONDS)
@@ -121,6 +123,11 @@ class EtcdMember:
             await asyncio.to_thread(shutil.rmtree, self.directory)
         members = await self._cluster.add_learner(self._peer_url)
         trigger_failpoint("rejoin-after-learner")
+        return self._create_learner_origin(members)
+
+    def _create_learner_origin(self, members: list[RaftMember]) -> EtcdOrigin:
+        if not any(member.peer_url == self._peer_url and member.is_learner for member in members):
+            raise StaleDiskError("etcd has no log, and this node is no longer a learner")
         own_name = self._config.node_id
         peer_urls = {
             own_name if m.peer_url == self._peer_url else m.member_id: m.peer_url for m in members
@@ -166,9 +173,11 @@ class EtcdMember:
         """Run etcd once. Return a description if it failed in a way that suggests bad data."""
         state = self._state_file.state
         assert state.etcd_origin is not None and state.progress is not None
-        async with start_etcd(
-            self._config, self.directory, state.etcd_origin, state.progress.epoch
-        ) as etcd:
+        origin = state.etcd_origin
+        if origin.cluster_state == "existing" and not list_wal_files(self.directory):
+            # etcd exits unless the list is current, and another node may be rejoining too.
+            origin = self._create_learner_origin(await self._cluster.list_members())
+        async with start_etcd(self._config, self.directory, origin, state.progress.epoch) as etcd:
             self._etcd, self._is_verified = etcd, False
             try:
                 return await run_until_first_ends(
@@ -193,11 +202,16 @@ class EtcdMember:
 
     async def _watch_responsiveness(self, etcd: EtcdProcess) -> str:
         """Promote this member if it is a learner. Return once it alone keeps failing."""
-        responsive_at = time.monotonic()
-        while time.monotonic() - responsive_at < MAX_FAILURE_SECONDS:
-            if self._is_verified or not await self._is_failing_alone(etcd):
-                responsive_at = time.monotonic()
+        # Elapsed time alone would also count a pause of the whole machine as a failure.
+        responsive_at, failure_count = time.monotonic(), 0
+        while (
+            failure_count < _MIN_FAILURE_COUNT
+            or time.monotonic() - responsive_at < MAX_FAILURE_SECONDS
+        ):
             await asyncio.sleep(1.0 if self._is_verified else _RESTART_DELAY_SECONDS)
+            failure_count += 1
+            if self._is_verified or not await self._is_failing_alone(etcd):
+                responsive_at, failure_count = time.monotonic(), 0
         return f"etcd failed for {MAX_FAILURE_SECONDS} s while the other members had a quorum"
 
     async def _is_failing_alone(self, etcd: EtcdProcess) -> bool:

@@ -20,10 +20,11 @@ from refbank.protocol.transport import Transport
 from refbank.server.admission.etcd_process import EtcdProcess
 from refbank.server.admission.progress import StaleDiskError
 from refbank.server.cluster import keys
-from refbank.storage.etcd_store import ALL_KEYS, decode_transaction, encode_transaction
+from refbank.storage.etcd_store import encode_transaction, read_range, run_transaction
 
 DIGEST_PATH = "/internal/admission/digest"
 _DIGEST_TIMEOUT_SECONDS = 5.0
+_END_OF_KEYS = b"\0"  # etcd's notation for a range without an upper bound
 
 
 class Probe(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,12 +36,11 @@ class Probe(msgspec.Struct, frozen=True, kw_only=True):
 
 async def compute_digest(etcd: EtcdProcess, probe: Probe) -> str:
     """Return the digest of all keys, values and revisions just after `probe` was written."""
-    response = await etcd.post_request("kv/txn", encode_transaction(reads=[probe.key]))
-    record = decode_transaction(response).records.get(probe.key)
+    result = await run_transaction(etcd.post_request, encode_transaction(reads=[probe.key]))
+    record = result.records.get(probe.key)
     if record is None or record.value != probe.nonce:
         raise UnavailableError(f"key={probe.key!r} has been overwritten")
-    body = {**ALL_KEYS, "revision": record.revision, "serializable": True}
-    items = (await etcd.post_request("kv/range", body)).get("kvs", ())
+    items = await read_range(etcd.post_request, b"\0", _END_OF_KEYS, record.revision)
     fields = [[item.get(name) for name in ("key", "value", "mod_revision")] for item in items]
     return blake3(msgspec.json.encode(fields)).hexdigest()
 

@@ -24,7 +24,7 @@ _PORTABLE_FAULTS: list[Fault] = [
     process_faults.kill_merger,
     process_faults.pause_merger,
     process_faults.kill_children,
-    process_faults.restart_gracefully,
+    process_faults.restart_in_turn,
     process_faults.crash_repeatedly,
     process_faults.kill_all,
     process_faults.pause_all,

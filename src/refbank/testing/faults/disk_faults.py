@@ -9,10 +9,8 @@ import logging
 import os
 import re
 import shutil
-import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -25,7 +23,7 @@ from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
 from refbank.testing.faults.sandbox import Disk, run_command
-from refbank.testing.faults.testbed import FaultTestbed
+from refbank.testing.faults.testbed import FaultTestbed, repeat_in_background
 
 _CORRUPT_BLOB_COUNT = 24
 _DIGEST_LENGTH = 64
@@ -197,31 +195,13 @@ def corrupt_etcd_records(testbed: FaultTestbed) -> None:
 
 
 @contextlib.contextmanager
-def _repeat_in_background(action: Callable[[], None]) -> Iterator[None]:
-    is_done = threading.Event()
-
-    def repeat_action() -> None:
-        while not is_done.wait(0.05):
-            action()
-
-    action()
-    with ThreadPoolExecutor(1) as pool:
-        future = pool.submit(repeat_action)
-        try:
-            yield
-        finally:
-            is_done.set()
-        future.result()
-
-
-@contextlib.contextmanager
 def _keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
     def fill_disks() -> None:  # Garbage collection keeps freeing space.
         for disk in disks:
             disk.fill_free_space()
 
     try:
-        with _repeat_in_background(fill_disks):
+        with repeat_in_background(fill_disks):
             yield
     finally:
         for disk in disks:
@@ -260,7 +240,7 @@ def slow_disks(testbed: FaultTestbed) -> None:
                 stack.callback(disk.unblock_writes)
             time.sleep(stall_seconds)
 
-    with _repeat_in_background(stall_disks):
+    with repeat_in_background(stall_disks):
         testbed.expect_publishing()
 
 

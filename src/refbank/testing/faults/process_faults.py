@@ -14,8 +14,8 @@ import psutil
 
 from refbank.errors import UnavailableError
 from refbank.testing.faults import audit, targets
-from refbank.testing.faults.part_types import SPREAD
-from refbank.testing.faults.testbed import FaultTestbed
+from refbank.testing.faults.part_types import PART_TYPES, SPREAD
+from refbank.testing.faults.testbed import FaultTestbed, repeat_in_background
 
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
@@ -80,10 +80,25 @@ def pause_etcd_process(testbed: FaultTestbed) -> None:
     os.killpg(node_process_id, signal.SIGCONT)
 
 
-def restart_gracefully(testbed: FaultTestbed) -> None:
-    for index in testbed.choose_minority():
-        testbed.cluster.stop_node(index)
-        testbed.cluster.start_node(index)
+def restart_in_turn(testbed: FaultTestbed) -> None:
+    """During a rolling restart with SIGTERM, no query is refused."""
+    rng, client = np.random.default_rng(testbed.rng.getrandbits(32)), testbed.client
+
+    def score_part_types() -> None:
+        with audit.require_success("P5", "scoring during a rolling restart"):
+            for part_type in PART_TYPES:
+                client.score_patches(part_type.name, part_type.sample_vectors(rng, 4))
+
+    def list_problems() -> list[str]:
+        statuses = client.get_status().part_types
+        return [f"{s.part_type.name} lacks a replica" for s in statuses if s.live_replica_count < 2]
+
+    with repeat_in_background(score_part_types):
+        for index in testbed.choose_majority():
+            audit.wait_until_resolved("recovery", list_problems)
+            testbed.cluster.stop_node(index)
+            testbed.cluster.start_node(index)
+            testbed.expect_recovery()
     testbed.expect_publishing()
 
 

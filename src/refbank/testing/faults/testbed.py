@@ -9,8 +9,10 @@ import os
 import random
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -42,6 +44,24 @@ class RunOptions:
     metadata: MetadataKind = "etcd"
     node_count: int = 5
     is_sandboxed: bool = False  # whether this process runs under `get_sandbox_prefix`
+
+
+@contextlib.contextmanager
+def repeat_in_background(action: Callable[[], None]) -> Iterator[None]:
+    is_done = threading.Event()
+
+    def repeat_action() -> None:
+        while not is_done.wait(0.05):
+            action()
+
+    action()
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(repeat_action)
+        try:
+            yield
+        finally:
+            is_done.set()
+        future.result()
 
 
 class Plant:

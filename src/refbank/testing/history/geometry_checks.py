@@ -59,6 +59,7 @@ def check_certificate(manifest: Manifest, bank: Bank) -> Iterator[Violation]:
     radius = reference.compute_coverage_radius(bank.inputs, bank.rows)
     separation = reference.compute_separation(bank.rows)
     stated_separation = math.inf if manifest.separation is None else manifest.separation
+    max_ratio = (1 + manifest.epsilon) * _UPPER_TOLERANCE
     conditions = {
         "row_count is the number of rows": manifest.row_count == len(bank.rows),
         "row_count <= capacity": len(bank.rows) <= manifest.capacity,
@@ -67,9 +68,10 @@ def check_certificate(manifest: Manifest, bank: Bank) -> Iterator[Violation]:
             manifest.coverage_radius, radius, rel_tol=RELATIVE_TOLERANCE
         ),
         "separation = s": math.isclose(stated_separation, separation, rel_tol=RELATIVE_TOLERANCE),
-        "R <= (1 + epsilon) s": radius <= (1 + manifest.epsilon) * separation * _UPPER_TOLERANCE,
+        "R <= (1 + epsilon) s": radius <= max_ratio * separation,
         "R and s prove certified_factor": radius == 0
         or 2 * max(radius / separation, 1) <= manifest.certified_factor * _UPPER_TOLERANCE,
+        "certified_factor <= 2 (1 + epsilon)": manifest.certified_factor <= 2 * max_ratio,
         f"certified_factor <= {STATED_FACTOR}": manifest.certified_factor <= STATED_FACTOR,
     }
     for condition, is_met in conditions.items():

@@ -26,6 +26,12 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
         for field in ("manifest", "contributions", "vector_ids", "vectors_digest"):
             if getattr(snapshot, field) != getattr(last, field):
                 yield Violation("P2", f"{field} of version={manifest.version} changed")
+    parameters = {
+        (s.manifest.dimension, s.manifest.capacity, s.manifest.epsilon)
+        for s in history.snapshots.values()
+    }
+    if len(parameters) > 1:
+        yield Violation("P2", f"(dimension, capacity, epsilon) has the values {parameters}")
     for version, observed in digests.items():
         if len(observed - {None}) > 1:
             yield Violation("P2", f"version={version} has the digests {observed - {None}}")

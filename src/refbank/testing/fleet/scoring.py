@@ -73,9 +73,10 @@ class _ScoringLoad:
         self.recording.encoded_parts = np.array(self._parts, PART_DTYPE).tobytes()
 
     async def _run_station(self, station: _StationState) -> None:
-        shift_index = 0
+        shift_index, times = 0, schedule_parts(self._scenario, station.index)
+        times = times[times >= min(self._run.get_seconds(), 0)]  # a late start shortens the warm-up
         async with asyncio.TaskGroup() as tasks:
-            for number, seconds in enumerate(schedule_parts(self._scenario, station.index)):
+            for number, seconds in enumerate(times.tolist()):
                 if seconds // self._scenario.shift_seconds > shift_index:
                     shift_index = seconds // self._scenario.shift_seconds
                     await self._run.sleep_until(shift_index * self._scenario.shift_seconds)

@@ -83,13 +83,13 @@ def simulate_fleet(
         ]
         for preparation in preparations:
             preparation.result()
-        earliest_start_at = time.time() + _START_DELAY_SECONDS + scenario.warmup_seconds
-        if start_at is not None and start_at < earliest_start_at:
+        if start_at is None:
+            start_at = time.time() + _START_DELAY_SECONDS + scenario.warmup_seconds
+        elif start_at < time.time() + _START_DELAY_SECONDS:
             raise InvalidInputError(
-                f"start_at={start_at:.0f} is {earliest_start_at - start_at:.1f} s too early to "
-                f"generate the parts and run warmup_seconds={scenario.warmup_seconds:g}"
+                f"start_at={start_at:.0f} has passed; the parts were ready at {time.time():.0f}"
             )
-        run = Run(scenario, config, start_at or earliest_start_at, machine_count)
+        run = Run(scenario, config, start_at, machine_count)
         scorings = [pools[i].submit(run_scoring, run, indices) for i, indices in enumerate(slices)]
         uploads = pools[-2].submit(run_uploads, run, stations)
         usage = pools[-1].submit(_run_usage_sampling, run, machine_index == 0)

@@ -7,11 +7,12 @@ import ssl
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http import StreamWriter
 
 from refbank import errors
 from refbank.protocol.messages import ErrorResponse
@@ -47,8 +48,15 @@ class _ChunkPayload(aiohttp.Payload):
         self._size = sum(map(len, chunks))
 
     async def write(self, writer: AbstractStreamWriter) -> None:
-        for chunk in self._value:
-            await writer.write(chunk)
+        transport = cast(StreamWriter, writer).transport
+        try:
+            for chunk in self._value:
+                await writer.write(chunk)
+        except asyncio.CancelledError:
+            # A graceful close would keep sending the abandoned body to a slow node.
+            if transport is not None:
+                transport.abort()
+            raise
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
         return b"".join(self._value).decode(encoding, errors)

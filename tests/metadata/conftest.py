@@ -220,6 +220,12 @@ class StorageCluster:
     async def list_etcd_members(self, node):
         return await self.retry(node.admission._etcd_cluster.list_members)
 
+    async def check_all_vote(self, node):
+        members = await self.list_etcd_members(node)
+        assert sorted((member.peer_url, member.is_learner) for member in members) == sorted(
+            (member.etcd_peer_url, False) for member in self.members if member.voting
+        )
+
 
 @pytest.fixture
 def create_cluster(tmp_path):

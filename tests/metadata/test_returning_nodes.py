@@ -1,14 +1,12 @@
-"""Empty, old and corrupt disks never vote; current ones resume with a bare majority."""
+"""Empty and old disks never vote; current ones resume with a bare majority."""
 
 import asyncio
-import shutil
-import time
 
 import pytest
 
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import UnavailableError
-from refbank.server.admission import etcd_member, etcd_process, exchange
+from refbank.server.admission import exchange
 from refbank.server.config import BOOTSTRAP_MARKER_NAME
 
 
@@ -18,13 +16,6 @@ async def check_waits_without_voting(cluster, node):
         await node.store.transact(puts={"refused": b""})
     assert not node.admission.is_admitted and not node.admission.can_score
     assert node.find_etcd() is None
-
-
-async def check_all_vote(cluster, node):
-    members = await cluster.list_etcd_members(node)
-    assert sorted((member.peer_url, member.is_learner) for member in members) == sorted(
-        (member.etcd_peer_url, False) for member in cluster.members if member.voting
-    )
 
 
 async def test_restored_member_and_lagging_peer_lose_no_committed_write(create_cluster):
@@ -106,7 +97,7 @@ async def test_two_wiped_nodes_rejoin_and_resume_with_a_node_that_missed_it(crea
         first.wipe_disk()
         second.wipe_disk()
         await cluster.start(first, second)
-        await check_all_vote(cluster, first)
+        await cluster.check_all_vote(first)
 
         await cluster.kill(absent)
         for node in (first, second):  # one wiped while another is down
@@ -218,172 +209,3 @@ async def test_lost_sqlite_file_admits_no_node(create_cluster):
         await cluster.wait_until(lambda: node.admission.can_score)
         await asyncio.sleep(2)
         assert not node.admission.is_admitted
-
-
-# Corruption
-
-
-def flip_bit(path, offset, mask=1):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        byte = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([byte ^ mask]))
-
-
-def flip_occurrences(path, text):
-    content, offset = path.read_bytes(), -1
-    assert text in content
-    while (offset := content.find(text, offset + 1)) >= 0:
-        flip_bit(path, offset + len(text) - 1, 64)
-
-
-def get_wal_path(node):
-    return max(node.directory.glob("etcd/member/wal/*.wal"))
-
-
-def get_database_path(node):
-    return node.directory / "etcd/member/snap/db"
-
-
-def truncate_wal(node):
-    """etcd takes this for an interrupted write, and starts without the later entries."""
-    offset = get_wal_path(node).read_bytes().index(b"value of committed number 10")
-    with get_wal_path(node).open("r+b") as file:
-        file.truncate(offset)
-
-
-def corrupt_snapshots(node):
-    paths = list(node.directory.glob("etcd/member/snap/*.snap"))
-    assert paths
-    for path in paths:
-        flip_bit(path, path.stat().st_size // 2)
-
-
-def corrupt_database_header(node):
-    for page_offset in (0, 4096):
-        flip_bit(get_database_path(node), page_offset + 16)
-
-
-CORRUPTIONS = {
-    "progress": lambda node: flip_bit(node.directory / "progress", 100),
-    "wal-record": lambda node: flip_occurrences(get_wal_path(node), b"committed number 10"),
-    "wal-length": lambda node: flip_bit(get_wal_path(node), 3),
-    "wal-truncated": truncate_wal,
-    "etcd-deleted": lambda node: shutil.rmtree(node.directory / "etcd"),
-    "database-value": lambda node: flip_occurrences(get_database_path(node), b"number 10"),
-    "database-key": lambda node: flip_occurrences(get_database_path(node), b"committed/10"),
-    "database-header": corrupt_database_header,
-    "database-deleted": lambda node: get_database_path(node).unlink(),
-}
-
-
-@pytest.fixture
-def frequent_snapshots(monkeypatch):
-    list_arguments = etcd_process._list_arguments
-    monkeypatch.setattr(
-        etcd_process,
-        "_list_arguments",
-        lambda *arguments: [*list_arguments(*arguments), "--snapshot-count=15"],
-    )
-
-
-@pytest.mark.parametrize("corruption", CORRUPTIONS)
-async def test_corrupt_member_is_replaced_before_it_serves(
-    create_cluster, frequent_snapshots, corruption
-):
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        node, other, _ = cluster.nodes
-        values = await cluster.write_values(node, "committed", 40)
-        await cluster.wait_for_progress(node)
-        await cluster.kill(node)
-        CORRUPTIONS[corruption](node)
-        await node.start()
-        while not node.admission.is_admitted:
-            await cluster.check_values(values, node)
-        assert node.repair_count == 1
-        await check_all_vote(cluster, node)
-        await cluster.kill(other)
-        await cluster.check_values(values, node)
-
-
-async def test_corrupt_snapshots_lose_nothing(create_cluster, frequent_snapshots):
-    """etcd detects this itself, and either replays its log or exits."""
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        node, other, _ = cluster.nodes
-        values = await cluster.write_values(node, "committed", 40)
-        await cluster.wait_for_progress(node)
-        await cluster.kill(node)
-        corrupt_snapshots(node)
-        await cluster.start(node)
-        await cluster.kill(other)
-        await cluster.check_values(values, node)
-
-
-async def test_corruption_of_a_running_member_is_detected(create_cluster, monkeypatch):
-    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 1.0)
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        node = cluster.nodes[0]
-        values = await cluster.write_values(node, "committed")
-        await cluster.wait_for_progress(node)
-        flip_occurrences(get_database_path(node), b"number 10")
-        while not node.repair_count:
-            await cluster.check_values(values, node)
-        await cluster.wait_until_admitted(node)
-        assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
-
-
-async def test_disagreement_without_a_majority_discards_no_disk(create_cluster, monkeypatch):
-    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
-    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 2.0)
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        corrupt, healthy, absent = cluster.nodes
-        values = await cluster.write_values(corrupt, "committed")
-        await cluster.wait_for_progress(*cluster.nodes)
-        await cluster.kill(corrupt, absent)
-        flip_occurrences(get_database_path(corrupt), b"committed/10")
-        await corrupt.start()
-        await cluster.check_values(values, corrupt)
-        await asyncio.sleep(5)
-        assert not corrupt.admission.is_admitted and not healthy.is_stale
-        await cluster.start(absent)
-        await cluster.wait_until_admitted(*cluster.nodes)
-        assert corrupt.repair_count == 1
-        await cluster.check_values(values, *cluster.nodes)
-
-
-async def test_killed_etcd_restarts_without_a_rejoin(create_cluster):
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        node = cluster.nodes[0]
-        for _ in range(4):
-            node.find_etcd().kill()
-            await cluster.wait_until(lambda: not node.admission.is_admitted)
-            await cluster.wait_until_admitted(node)
-        assert node.repair_count == 0
-
-
-async def test_long_pause_of_the_node_is_not_a_failure_of_etcd(create_cluster, monkeypatch):
-    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 1.5)
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        processes = [node.find_etcd() for node in cluster.nodes]
-        time.sleep(2.5)  # blocks the event loop of all nodes
-        await cluster.wait_for_progress(*cluster.nodes)
-        assert [node.find_etcd() for node in cluster.nodes] == processes
-
-
-async def test_unresponsive_etcd_is_replaced(create_cluster, monkeypatch):
-    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
-    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 5.0)
-    async with create_cluster(3) as cluster:
-        await cluster.start(*cluster.nodes)
-        node = cluster.nodes[0]
-        values = await cluster.write_values(node, "committed")
-        node.find_etcd().suspend()
-        await cluster.wait_until(lambda: node.repair_count and node.admission.is_admitted)
-        await cluster.check_values(values, node)

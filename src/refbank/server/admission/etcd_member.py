@@ -32,7 +32,13 @@ from refbank.server.admission.progress import StaleDiskError
 from refbank.server.admission.state import EtcdOrigin, StateFile
 from refbank.server.admission.stores import is_voter
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
-from refbank.server.admission.wal import WalChecksum, WalReader, list_wal_files, verify_wal
+from refbank.server.admission.wal import (
+    LogScrubber,
+    WalChecksum,
+    WalReader,
+    list_wal_files,
+    verify_wal,
+)
 from refbank.server.concurrency import log_failure
 from refbank.server.config import NodeConfig
 from refbank.storage.etcd_store import encode_transaction
@@ -184,6 +190,7 @@ class EtcdMember:
                     self._watch_exit(etcd),
                     self._watch_responsiveness(etcd),
                     self._serve_clients(etcd, set_admitted),
+                    self._scrub_log(),
                 )
             except asyncio.CancelledError:
                 if self._exchange.staleness is None:
@@ -228,6 +235,31 @@ class EtcdMember:
             await self._cluster.promote_learner(own)
             trigger_failpoint("rejoin-after-promotion")
         return False
+
+    async def _scrub_log(self) -> NoReturn:
+        """Replace a member with a corrupt log while it runs. Otherwise such members would
+        accumulate unnoticed, and a majority of them could fail at the next power loss."""
+        scrubber = LogScrubber(self.directory)
+        while True:
+            await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
+            expected = self._state_file.state.wal_checksum
+            if not await asyncio.to_thread(scrubber.verify_files, expected):
+                await retry_until_available("replacing a corrupt etcd log", self._leave_cluster)
+                raise StaleDiskError("etcd's log or snapshot is corrupt")
+
+    async def _leave_cluster(self) -> None:
+        """Remove this running member once the others can keep a quorum without it."""
+        replies = await self._exchange.exchange_with_all()
+        admitted_urls = {
+            peer.etcd_peer_url
+            for peer in self._list_other_voters()
+            if peer.node_id in replies and replies[peer.node_id].is_admitted
+        }
+        members = await self._cluster.list_members()
+        other_urls = {m.peer_url for m in members if not m.is_learner} - {self._peer_url}
+        if 2 * len(other_urls & admitted_urls) <= len(other_urls):
+            raise UnavailableError("the other etcd members have no quorum without this one")
+        await self._remove_own_member(members)
 
     async def _serve_clients(
         self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]

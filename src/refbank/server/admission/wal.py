@@ -6,6 +6,7 @@ interrupted write: it discards the rest of the log, and then votes without those
 
 from __future__ import annotations
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -68,3 +69,25 @@ def verify_wal(etcd_directory: Path, expected: WalChecksum) -> bool:
             with path.open("rb") as file:
                 return blake3(file.read(expected.byte_count)).hexdigest() == expected.digest
     return bool(paths) and paths[0].name > expected.file_name
+
+
+class LogScrubber:
+    """Finds corruption in the files that a running etcd would read only at its next start."""
+
+    def __init__(self, etcd_directory: Path) -> None:
+        self._directory = etcd_directory
+        # By name and size, since etcd may still be writing a snapshot when it is first seen.
+        self._digests: dict[tuple[str, int], bytes] = {}
+
+    def verify_files(self, expected: WalChecksum | None) -> bool:
+        """Return whether the closed log files, the newest snapshot and `expected` are unchanged."""
+        snapshots = sorted(self._directory.glob("member/snap/*.snap"))
+        digests = {}
+        for path in [*list_wal_files(self._directory)[:-1], *snapshots[-1:]]:
+            with contextlib.suppress(FileNotFoundError):  # etcd purges old files.
+                content = path.read_bytes()
+                digests[path.name, len(content)] = blake3(content).digest()
+        if any(self._digests.get(key, digest) != digest for key, digest in digests.items()):
+            return False
+        self._digests = digests
+        return expected is None or verify_wal(self._directory, expected)

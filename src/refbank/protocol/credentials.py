@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import hmac
 import secrets
 
@@ -26,6 +27,7 @@ def issue_credential(cluster_secret: str, role: Role, subject: str) -> IssuedCre
     return IssuedCredential(credential=credential, token=token)
 
 
+@functools.lru_cache(maxsize=16_384)
 def verify_token(cluster_secret: str, token: str) -> Credential:
     """Return the credential in `token`. The caller checks the revocation list."""
     claims, _, signature = token.rpartition("~")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import io
 import math
 from tokenize import TokenError
@@ -20,6 +21,7 @@ _HEADER_READERS = {
 }
 
 
+@functools.lru_cache(maxsize=256)
 def encode_header(shape: tuple[int, ...], dtype: np.dtype[Any]) -> bytes:
     header = io.BytesIO()
     description = {"descr": npy_format.dtype_to_descr(dtype), "fortran_order": False}
@@ -33,11 +35,21 @@ def encode_array(array: NDArray[Any]) -> list[bytes | memoryview]:
     return [encode_header(array.shape, array.dtype), data.data]
 
 
+@functools.lru_cache(maxsize=256)
+def _parse_header(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any], int]:
+    """Return the shape, the order, the dtype and the offset of the data."""
+    file = io.BytesIO(header)
+    return *_HEADER_READERS[npy_format.read_magic(file)](file), file.tell()
+
+
 def decode_array(body: bytes | memoryview, name: str = "the body") -> NDArray[Any]:
     """Return a view of the array in `body`. Pickled data is refused, never executed."""
-    header = io.BytesIO(body[:MAX_HEADER_BYTES])
+    # Bytes 8 and 9 are the header's length, after a prefix of 10 or 12 bytes.
+    size = (10 if body[6:7] == b"\x01" else 12) + int.from_bytes(body[8:10], "little")
     try:
-        shape, fortran_order, dtype = _HEADER_READERS[npy_format.read_magic(header)](header)
+        shape, fortran_order, dtype, offset = _parse_header(
+            bytes(body[: min(size, MAX_HEADER_BYTES)])
+        )
     except (ValueError, KeyError, TypeError, SyntaxError, TokenError, RecursionError) as error:
         raise InvalidInputError(
             f"{name} is not a .npy array of format 1.0 or 2.0 (pickle, .npz and JSON are not "
@@ -46,7 +58,7 @@ def decode_array(body: bytes | memoryview, name: str = "the body") -> NDArray[An
     if dtype.hasobject:
         raise InvalidInputError(f"{name} holds pickled objects; expected real numbers")
     expected_bytes = math.prod(shape) * dtype.itemsize
-    data = memoryview(body)[header.tell() :]
+    data = memoryview(body)[offset:]
     if len(data) != expected_bytes:
         raise InvalidInputError(
             f"{name} is truncated or has trailing data: shape {shape} of {dtype} needs "

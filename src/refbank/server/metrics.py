@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import time
 from collections import Counter as Tally
@@ -22,10 +23,16 @@ _REQUEST_SECONDS = Histogram(
 )
 
 
+@functools.cache
+def _get_series(path: str, status: int) -> tuple[Counter, Histogram]:
+    return _REQUESTS.labels(path, status), _REQUEST_SECONDS.labels(path)
+
+
 def record_request(path: str, status: int, seconds: float) -> None:
     """`path` is the endpoint's template, so the number of label values is bounded."""
-    _REQUESTS.labels(path, status).inc()
-    _REQUEST_SECONDS.labels(path).observe(seconds)
+    counter, histogram = _get_series(path, status)
+    counter.inc()
+    histogram.observe(seconds)
 
 
 def _create_gauge(

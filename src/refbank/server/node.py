@@ -121,7 +121,7 @@ class Node:
                 peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
             ),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
-            run_periodically(self.host.update_shards, 0.5, changed),
+            run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
         ]

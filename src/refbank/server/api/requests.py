@@ -22,7 +22,8 @@ T = TypeVar("T")
 
 CREDENTIAL_KEY = web.RequestKey("credential", Credential)
 BINARY_TYPE = "application/octet-stream"
-_BODY_IDLE_SECONDS = 30.0
+_BODY_SECONDS = 30.0
+_MIN_BYTES_PER_SECOND = 200_000
 
 
 def check_body_size(request: web.Request, max_bytes: int) -> int:
@@ -40,17 +41,15 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
         return buffer
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-    loop = asyncio.get_running_loop()
     try:
-        async with asyncio.timeout(_BODY_IDLE_SECONDS) as timeout:
+        async with asyncio.timeout(_BODY_SECONDS + len(buffer) / _MIN_BYTES_PER_SECOND):
             async for chunk, _ in request.content.iter_chunks():
                 if size + len(chunk) > len(buffer):
                     raise InvalidInputError(f"the body exceeds the limit of {max_bytes} bytes")
                 buffer[size : size + len(chunk)] = chunk
                 size += len(chunk)
-                timeout.reschedule(loop.time() + _BODY_IDLE_SECONDS)
     except TimeoutError:
-        raise UnavailableError(f"the body stalled after {size} bytes") from None
+        raise UnavailableError(f"the body arrived too slowly: {size} bytes so far") from None
     return buffer[:size]
 
 

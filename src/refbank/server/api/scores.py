@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import functools
 from typing import Annotated, Literal
+from urllib.parse import parse_qsl
 
 import msgspec
 import numpy as np
@@ -40,6 +42,13 @@ class PublicQuery(ScoreQuery, frozen=True, kw_only=True):
     format: Literal["npy", "json"] = "npy"
 
 
+@functools.lru_cache(maxsize=1024)
+def _parse_shard_query(query_string: str) -> tuple[ShardQuery, list[int]]:
+    """All stations of a part type send the same parameters until the next version."""
+    query = parse_parameters(dict(parse_qsl(query_string)), ShardQuery)
+    return query, sorted({int(shard) for shard in query.shards.split(",")})
+
+
 class ScoreApi:
     def __init__(self, node: Node) -> None:
         self._node, self._scoring = node, node.scoring
@@ -72,9 +81,8 @@ class ScoreApi:
         return create_json_response(await self._scoring.find_route(request.match_info["part_type"]))
 
     async def score_shards(self, request: web.Request) -> web.Response:
-        query = parse_parameters(request.query, ShardQuery)
+        query, shards = _parse_shard_query(request.rel_url.raw_query_string)
         part_type = await self._find_part_type(request, query)
-        shards = sorted({int(shard) for shard in query.shards.split(",")})
         if shards[-1] >= part_type.shard_count:
             raise InvalidInputError(f"shards={shards}; expected below {part_type.shard_count}")
         async with self._budget.reserve_bytes(check_body_size(request, MAX_SCORE_BYTES)):

@@ -42,12 +42,13 @@ async def create_part_type(
     resolved = dict(parameters)
     resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
     while name not in catalog.part_types:
-        # The condition on the last change serializes concurrent choices of a group.
-        result = await coordinator.transact(reads=[keys.CATALOG, keys.CATALOG_CHANGED])
+        result = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
         catalog.apply_snapshot(result.records)
         part_type = PartType(name=name, group=_choose_group(catalog), **resolved)
-        conditions = {key: 0, keys.CATALOG_CHANGED: result.get_revision(keys.CATALOG_CHANGED)}
-        await coordinator.write_catalog(conditions, {key: msgspec.json.encode(part_type)})
+        conditions = {key: 0, keys.LAST_PART_TYPE: result.get_revision(keys.LAST_PART_TYPE)}
+        await coordinator.write_catalog(
+            conditions, {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()}
+        )
     existing = catalog.part_types[name]
     for parameter, value in parameters.items():
         if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):

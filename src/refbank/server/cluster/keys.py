@@ -13,6 +13,7 @@ HEADS = "catalog/heads/"
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
 REVOCATIONS = "catalog/revocations/"
 
+LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
 CREDENTIALS = "credentials/"
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore

@@ -26,7 +26,7 @@ from refbank.server.concurrency import Signal, SingleFlight
 
 T = TypeVar("T")
 
-HEARTBEAT_INTERVAL_SECONDS = 0.5
+HEARTBEAT_INTERVAL_SECONDS = 0.8
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _CALL_GRACE_SECONDS = 2.0
 

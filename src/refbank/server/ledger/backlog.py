@@ -12,7 +12,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.tail import Tail
 from refbank.storage.metadata import Record
 
-POLL_INTERVAL_SECONDS = 0.3
+POLL_INTERVAL_SECONDS = 0.5
 # An acknowledgement starts a 15-minute clock. These limits leave room for one failed merge.
 _MAX_MERGE_SECONDS = 300.0
 _MAX_PENDING_SECONDS = 400.0

@@ -92,51 +92,77 @@ def verify_candidates(search: StructPointer, segment: StructPointer, count: int)
 
 
 @compile_function
-def refine_hits(
+def collect_candidates(
     search: StructPointer,
     partition: StructPointer,
     segment: StructPointer,
     cell_index: int,
-    hit_count: int,
-) -> None:
-    """Bound the distance of every row in the hit queue more tightly, and verify the survivors."""
+    hit_scans: int,
+    count: int,
+) -> int:
+    """Append the rows of the hits in the mask `hit_scans` to `count` candidates; return the sum."""
     workspace, cell = search.workspace, partition.cells[cell_index]
     candidates, slots, chunk = workspace.candidates, workspace.slots, segment.chunks[cell_index]
     half_width, has_basis = partition.width >> 1, cell.basis_start >= 0
     residuals = segment.residuals[chunk.residual_start - chunk.row_start]
     nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
-    count = int64(0)
-    for hit_index in range(hit_count):
+    while hit_scans:
+        hit_index = find_first_bit(hit_scans)
+        hit_scans &= hit_scans - 1
+        workspace.counters.hits += 1
         hit, products = workspace.hits[hit_index], workspace.hit_products + hit_index * LEAF_ROWS
-        slot, leaf, mask = slots[hit.slot], segment.leaves[chunk.leaf_start + hit.leaf], hit.mask
-        factor = slot.factor * leaf.scale
+        slot_index, mask = workspace.visitors[hit.position], hit.mask
+        leaf = segment.leaves[chunk.leaf_start + hit.leaf]
+        factor, term = slots[slot_index].factor * leaf.scale, slots[slot_index].term
         terms = cast_pointer(get_leaf_block(segment, chunk, cell.rank, hit.leaf), np.float32)
         while mask:
             lane = find_first_bit(mask)
             mask &= mask - 1
             candidate, row = candidates[count], leaf.row_start + lane
             count += 1
-            candidate.slot, candidate.row = hit.slot, row
-            candidate.score = slot.term + factor * products[lane]
+            candidate.slot, candidate.row = slot_index, row
+            candidate.score = term + factor * products[lane]
             if has_basis:
-                prefetch_bytes(nibbles + row * half_width, half_width)
+                prefetch_bytes(nibbles + row * half_width, 128)
                 prefetch_bytes(residuals[row], 1)
             else:
                 candidate.score += terms[lane]
                 candidate.error = leaf.error
-    if has_basis:
+    return count
+
+
+@compile_function
+def refine_candidates(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    cell_index: int,
+    count: int,
+) -> None:
+    """Bound the candidates' distances with their residual codes, and verify the survivors."""
+    workspace, chunk = search.workspace, segment.chunks[cell_index]
+    if partition.cells[cell_index].basis_start >= 0:
+        candidates, slots, half_width = workspace.candidates, workspace.slots, partition.width >> 1
+        residuals = segment.residuals[chunk.residual_start - chunk.row_start]
+        nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
         workspace.counters.refinements += count
         survivor_count, slot_offsets = int64(0), workspace.slot_offsets
         for index in range(count):
             slot_index, row = candidates[index].slot, candidates[index].row
-            slot, residual, survivor = slots[slot_index], residuals[row], candidates[survivor_count]
+            slot, residual = slots[slot_index], residuals[row]
             offsets = slot_offsets + slot_index * 2 * half_width
             product = multiply_nibbles(nibbles + row * half_width, offsets, half_width)
-            score = (np.float32(product) + slot.nibble_bias) * (slot.nibble_factor * residual.scale)
-            score += residual.squared_norm - slot.nibble_error * residual.residual_norm
-            survivor.score, survivor.error = candidates[index].score + score, residual.error
-            survivor.slot, survivor.row = slot_index, row
-            survivor_count += _is_within_reach(survivor, slot)
+            score = residual.squared_norm - slot.nibble_error * residual.residual_norm
+            score += (np.float32(product) + slot.nibble_bias) * (
+                slot.nibble_factor * residual.scale
+            )
+            score += candidates[index].score
+            reach = slot.reach + residual.error
+            if score <= reach * reach:
+                survivor = candidates[survivor_count]
+                survivor.slot, survivor.row = slot_index, row
+                survivor.score, survivor.error = score, residual.error
+                survivor_count += 1
         count = survivor_count
     if count:
         verify_candidates(search, segment, count)

@@ -15,7 +15,12 @@ from refbank.search.layout import (
 )
 from refbank.search.products import multiply_tile
 from refbank.search.projection import INFINITY, ZERO
-from refbank.search.refinement import get_leaf_block, refine_hits, verify_candidates
+from refbank.search.refinement import (
+    collect_candidates,
+    get_leaf_block,
+    refine_candidates,
+    verify_candidates,
+)
 from refbank.search.simd import (
     Vector,
     compare_at_most,
@@ -31,7 +36,12 @@ from refbank.search.simd import (
     store_vector,
 )
 from refbank.search.structs import Pointer, StructPointer, cast_pointer
-from refbank.search.workspace import HIT_THRESHOLD, VISIT_THRESHOLD, VISITOR_THRESHOLD
+from refbank.search.workspace import (
+    CANDIDATE_THRESHOLD,
+    HIT_THRESHOLD,
+    VISIT_THRESHOLD,
+    VISITOR_THRESHOLD,
+)
 
 SEED_LEAF_COUNT = 3
 PREFETCH_DISTANCE_BYTES = 6144
@@ -70,22 +80,14 @@ def _compute_scores(
 
 
 @compile_inline
-def _record_hit(
-    hit: StructPointer,
-    hit_products: Pointer,
-    block: Pointer,
-    leaf: StructPointer,
-    live_mask: int,
-    slot: StructPointer,
-    integer_products: Vector,
-) -> bool:
-    """Fill `hit` without a branch, and return whether any row is within reach."""
-    products, reach = convert_to_float(integer_products), slot.reach + leaf.error
+def _select_rows(
+    block: Pointer, leaf: StructPointer, slot: StructPointer, integers: Vector, saved: Pointer
+) -> int:
+    """Save the products, and return the mask of the leaf's rows that are within reach."""
+    products, reach = convert_to_float(integers), slot.reach + leaf.error
+    store_vector(saved, products)
     scores = _compute_scores(block, leaf, slot, products)
-    mask = compare_at_most(scores, reach * reach - slot.term) & live_mask
-    store_vector(hit_products, products)
-    hit.mask = mask
-    return bool(mask != 0)
+    return int(compare_at_most(scores, reach * reach - slot.term))
 
 
 @compile_function
@@ -96,39 +98,41 @@ def _scan_visits(
     cell_index: int,
     visit_count: int,
 ) -> None:
-    """Scan each leaf in the visit queue once, for all of its slots."""
+    """Scan each leaf in the visit queue once, for all of its slots.
+
+    No store address depends on a scan result: the CPU would delay later loads until it is known.
+    """
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     visits, visitors, slots = workspace.visits, workspace.visitors, workspace.slots
-    hits, hit_products, codes = workspace.hits, workspace.hit_products, workspace.slot_codes
+    codes, leaves = workspace.slot_codes, segment.leaves[chunk.leaf_start]
     rank = int64(partition.cells[cell_index].rank)
     block_bytes, step_count = LEAF_HEADER_BYTES + LEAF_ROWS * rank, rank >> 2
-    lead = 1 + PREFETCH_DISTANCE_BYTES // block_bytes
+    blocks, lead = segment.codes + chunk.code_start, 1 + PREFETCH_DISTANCE_BYTES // block_bytes
     for index in range(min(lead, visit_count)):
-        prefetch_bytes(get_leaf_block(segment, chunk, rank, visits[index].leaf), block_bytes)
-    hit_count = int64(0)
+        prefetch_bytes(blocks + visits[index].leaf * block_bytes, block_bytes)
+    scan_count = hit_scans = candidate_count = int64(0)
     for index in range(visit_count):
         number, position, end = visits[index].leaf, int64(visits[index].start), visits[index].end
-        block, leaf = (
-            get_leaf_block(segment, chunk, rank, number),
-            segment.leaves[chunk.leaf_start + number],
-        )
+        block, leaf = blocks + number * block_bytes, leaves[number]
         matrix, live_mask = block + LEAF_HEADER_BYTES, segment.live_masks[chunk.leaf_start + number]
-        # The tiles of this leaf each prefetch an equal share of a later leaf.
-        upcoming = get_leaf_block(
-            segment, chunk, rank, visits[min(index + lead, visit_count - 1)].leaf
-        )
+        # The first tiles of this leaf each prefetch an equal share of a later leaf.
+        upcoming = blocks + visits[min(index + lead, visit_count - 1)].leaf * block_bytes
         prefetch_bytes(upcoming, LEAF_HEADER_BYTES)
-        upcoming = upcoming + LEAF_HEADER_BYTES
-        tile_count = ((end - position) >> 2) + ((end - position) & 3)
-        stride = int64(np.float32(63) / np.float32(tile_count)) + 1
+        stride = 16 if end - position >= 12 else 32 if end - position >= 5 else 64
         prefetched = 0
         while position < end:
-            target = upcoming + min(prefetched, rank * (LEAF_ROWS - stride))
+            target = upcoming + (LEAF_HEADER_BYTES + prefetched)
             prefetched += rank * stride
-            if position + 4 <= end:
-                tile = visitors + position
-                a, b, c, d = tile[0], tile[1], tile[2], tile[3]
-                products = multiply_tile(
+            hit, saved = workspace.hits[scan_count], workspace.hit_products + scan_count * LEAF_ROWS
+            a = visitors[position]
+            if position + 3 <= end:
+                count = min(4, end - position)
+                b, c, d = (
+                    visitors[position + 1],
+                    visitors[position + 2],
+                    visitors[position + count - 1],
+                )
+                tile = multiply_tile(
                     matrix,
                     LEAF_ROWS,
                     step_count,
@@ -137,78 +141,34 @@ def _scan_visits(
                     target,
                     stride,
                 )
-                hit = hits[hit_count]
-                hit.slot, hit.leaf = a, number
-                hit_count += _record_hit(
-                    hit,
-                    hit_products + hit_count * LEAF_ROWS,
-                    block,
-                    leaf,
-                    live_mask,
-                    slots[a],
-                    products[0],
+                masks = (
+                    _select_rows(block, leaf, slots[a], tile[0], saved),
+                    _select_rows(block, leaf, slots[b], tile[1], saved + LEAF_ROWS),
+                    _select_rows(block, leaf, slots[c], tile[2], saved + 2 * LEAF_ROWS),
+                    _select_rows(block, leaf, slots[d], tile[3], saved + 3 * LEAF_ROWS),
                 )
-                hit = hits[hit_count]
-                hit.slot, hit.leaf = b, number
-                hit_count += _record_hit(
-                    hit,
-                    hit_products + hit_count * LEAF_ROWS,
-                    block,
-                    leaf,
-                    live_mask,
-                    slots[b],
-                    products[1],
-                )
-                hit = hits[hit_count]
-                hit.slot, hit.leaf = c, number
-                hit_count += _record_hit(
-                    hit,
-                    hit_products + hit_count * LEAF_ROWS,
-                    block,
-                    leaf,
-                    live_mask,
-                    slots[c],
-                    products[2],
-                )
-                hit = hits[hit_count]
-                hit.slot, hit.leaf = d, number
-                hit_count += _record_hit(
-                    hit,
-                    hit_products + hit_count * LEAF_ROWS,
-                    block,
-                    leaf,
-                    live_mask,
-                    slots[d],
-                    products[3],
-                )
-                position += 4
+                for row in range(4):
+                    hit[row].mask = masks[row] & live_mask
+                    hit[row].position, hit[row].leaf = position + row, number
+                    hit_scans |= int64((hit[row].mask != 0) & (row < count)) << (scan_count + row)
             else:
-                a = visitors[position]
-                (single,) = multiply_tile(
-                    matrix,
-                    LEAF_ROWS,
-                    step_count,
-                    (codes + a * rank,),
-                    (slots[a].bias,),
-                    target,
-                    stride,
+                count, query, bias = 1, (codes + a * rank,), (slots[a].bias,)
+                single = multiply_tile(matrix, LEAF_ROWS, step_count, query, bias, target, stride)
+                hit.mask = _select_rows(block, leaf, slots[a], single[0], saved) & live_mask
+                hit.position, hit.leaf = position, number
+                hit_scans |= int64(hit.mask != 0) << scan_count
+            position, scan_count = position + count, scan_count + count
+            if prefetched >= rank * LEAF_ROWS:
+                stride = 0
+            is_last = position == end and index == visit_count - 1
+            if scan_count >= HIT_THRESHOLD or is_last:
+                candidate_count = collect_candidates(
+                    search, partition, segment, cell_index, hit_scans, candidate_count
                 )
-                hit = hits[hit_count]
-                hit.slot, hit.leaf = a, number
-                hit_count += _record_hit(
-                    hit,
-                    hit_products + hit_count * LEAF_ROWS,
-                    block,
-                    leaf,
-                    live_mask,
-                    slots[a],
-                    single,
-                )
-                position += 1
-            if hit_count >= HIT_THRESHOLD:
-                refine_hits(search, partition, segment, cell_index, hit_count)
-                hit_count = 0
-    refine_hits(search, partition, segment, cell_index, hit_count)
+                scan_count = hit_scans = 0
+                if candidate_count >= CANDIDATE_THRESHOLD or is_last:
+                    refine_candidates(search, partition, segment, cell_index, candidate_count)
+                    candidate_count = 0
     counters, scan_count = workspace.counters, visits[visit_count - 1].end
     counters.leaf_reads += visit_count
     counters.code_bytes += visit_count * block_bytes

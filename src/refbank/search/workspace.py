@@ -19,9 +19,10 @@ BATCH_QUERIES = 1024
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
 VISITOR_THRESHOLD = 4 * BATCH_QUERIES
-HIT_THRESHOLD = 48
+HIT_THRESHOLD = 32
+CANDIDATE_THRESHOLD = 128
 _HIT_CAPACITY = HIT_THRESHOLD + 4
-_CANDIDATE_CAPACITY = max(_HIT_CAPACITY * LEAF_ROWS, BATCH_QUERIES) + 1
+_CANDIDATE_CAPACITY = max(CANDIDATE_THRESHOLD + _HIT_CAPACITY * LEAF_ROWS, BATCH_QUERIES) + 16
 
 QUERY = StructType(
     "Query",
@@ -54,8 +55,8 @@ SLOT = StructType(
 )
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
-# The rows of one leaf that passed the scan for one slot.
-HIT = StructType("Hit", mask=int64, slot=int32, leaf=int32)
+# The rows of one leaf that passed the scan for the slot `visitors[position]`.
+HIT = StructType("Hit", mask=int64, position=int32, leaf=int32)
 CANDIDATE = StructType("Candidate", slot=int32, row=int32, score=float32, error=float32)
 COUNTERS = StructType(
     "Counters",
@@ -65,6 +66,7 @@ COUNTERS = StructType(
     code_bytes=int64,
     leaf_scans=int64,
     multiplications=int64,
+    hits=int64,
     refinements=int64,
     verifications=int64,
 )

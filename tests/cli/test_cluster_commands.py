@@ -8,6 +8,7 @@ import pytest
 
 from refbank.cli.main import COMMANDS
 from refbank.deployment.ports import PortReservations
+from refbank.deployment.processes import NodeProcess
 from refbank.server.config import read_node_config
 
 TOPOLOGY_PATH = Path(__file__).parents[2] / "deploy" / "topology.toml"
@@ -89,6 +90,12 @@ def test_init_from_hosts(cli):
     config = read_node_config(Path("refbank-cluster/nodes/node-1/node.toml"))
     assert (config.listen_host, config.metadata) == ("192.0.2.2", "etcd")
     assert "exists" in cli.read_error("cluster", "init", "a.example")
+
+
+def test_up_refuses_a_cluster_of_other_machines(cli, monkeypatch):
+    monkeypatch.setattr(NodeProcess, "start", lambda *_: pytest.fail("a node was started"))
+    cli.read_text("cluster", "init", "a.example")
+    assert "refbank node" in cli.read_error("cluster", "up")
 
 
 def test_init_from_the_example_topology(cli):

@@ -1,5 +1,10 @@
+import contextlib
+import json
+import os
 import re
 import stat
+import subprocess
+import sys
 from pathlib import Path
 
 import msgspec
@@ -60,6 +65,25 @@ def test_interrupted_import_resumes_without_duplicates(
     manifests = admin_cli.read_json("versions", empty_part_type)
     assert (manifests[0]["digest"], manifests[0]["contribution_count"]) == (exported["digest"], 5)
     assert exported["digest"][:12] in admin_cli.read_text("versions", empty_part_type)
+
+
+def test_progress_goes_to_the_terminal_and_json_to_the_pipe(
+    admin_cli, empty_part_type, create_rows
+):
+    np.save("bank.npy", create_rows(10, 0))
+    controller, terminal = os.openpty()
+    command = [sys.executable, "-m", "refbank", "contribute", empty_part_type, "bank.npy", "--json"]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=terminal, env=os.environ | {"TERM": "xterm"}
+    ) as process:
+        os.close(terminal)
+        terminal_output = b""
+        with contextlib.suppress(OSError):  # Linux reports the end as EIO.
+            while chunk := os.read(controller, 2**16):
+                terminal_output += chunk
+        os.close(controller)
+        assert json.load(process.stdout)["version"] == 1
+    assert b"Uploading" in terminal_output and b"Merging" in terminal_output
 
 
 def test_late_invalid_row_stores_nothing(

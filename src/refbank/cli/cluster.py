@@ -20,6 +20,7 @@ from refbank.deployment.topology import (
     Topology,
     create_members,
     get_host,
+    is_loopback_host,
     list_uniform_nodes,
     parse_address,
 )
@@ -102,6 +103,12 @@ def start_cluster(
                 metadata,
             )
         description = cluster.read_description()
+        for host in map(get_host, description.members):
+            if not is_loopback_host(host):  # Starting it here would use up its bootstrap marker.
+                raise InvalidInputError(
+                    f"the cluster in {directory} has a node on host={host!r}; run `refbank node` "
+                    "there, or choose another --directory"
+                )
         for option, requested, existing in (
             ("--node-count", node_count, len(description.members)),
             ("--metadata", metadata, description.metadata),

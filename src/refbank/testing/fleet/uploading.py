@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,6 +24,8 @@ from refbank.testing.fleet.schedule import Upload, assign_part_types, schedule_u
 from refbank.testing.fleet.workloads import load_workload
 
 _FILL_TIMEOUT_SECONDS = 7200.0
+# One process cannot keep up with more connections. The wait for a slot counts as staleness.
+_MAX_CONCURRENT_UPLOADS = 64
 
 
 @functools.cache
@@ -96,7 +98,22 @@ class _UploadLoad:
         self._part_type_indices = assign_part_types(run.scenario).tolist()
         self._generator = ThreadPoolExecutor(1)
         self._receipts: list[Receipt] = []
+        self._slots = asyncio.Semaphore(_MAX_CONCURRENT_UPLOADS)
+        self._waiter_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._published_seconds: dict[str, float] = {}  # by contribution ID
         self.recording = run.create_recording()
+
+    async def _wait_until_published(self, receipt: Receipt) -> float:
+        """Return when a version with `receipt` was seen. One long poll serves a part type."""
+        async with self._waiter_locks[receipt.part_type]:
+            if receipt.contribution_id not in self._published_seconds:
+                version = await self._client.wait_until_published(receipt)
+                seconds = self._published_seconds[receipt.contribution_id] = self._run.get_seconds()
+                for listed_id in await self._client.list_contribution_ids(
+                    receipt.part_type, version
+                ):
+                    self._published_seconds.setdefault(listed_id, seconds)
+        return self._published_seconds[receipt.contribution_id]
 
     async def send_upload(self, upload: Upload) -> None:
         run, part_type_index = self._run, self._part_type_indices[upload.station_index]
@@ -120,13 +137,13 @@ class _UploadLoad:
         acknowledgement_seconds = freshness_seconds = None
         await run.sleep_until(upload.scheduled_seconds)
         try:
-            receipt = await submit()
-            acknowledgement_seconds = run.get_seconds() - upload.scheduled_seconds
-            if upload.is_resent and await submit() != receipt:
-                self.recording.violations.append(f"a resend did not return {receipt}")
+            async with self._slots:
+                receipt = await submit()
+                acknowledgement_seconds = run.get_seconds() - upload.scheduled_seconds
+                if upload.is_resent and await submit() != receipt:
+                    self.recording.violations.append(f"a resend did not return {receipt}")
             del vectors, submit
-            await self._client.wait_until_published(receipt)
-            freshness_seconds = run.get_seconds() - upload.scheduled_seconds
+            freshness_seconds = await self._wait_until_published(receipt) - upload.scheduled_seconds
             self._receipts.append(receipt)
         except RefbankError as error:
             self.recording.errors.append(f"{upload}: {error!r}")

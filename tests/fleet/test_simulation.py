@@ -74,7 +74,7 @@ def test_the_check_finds_each_kind_of_wrong_answer(cluster):
         answers.append(
             Answer("checked", result.version, patches, result.distances, result.vector_ids)
         )
-    assert check_answers(client, answers, 2) == []
+    assert check_answers(client, "checked", answers, 2) == []
     first, second = answers
     for changes, expected_count in [
         ({"distances": first.distances * np.float32(1.00001)}, 20),
@@ -82,7 +82,7 @@ def test_the_check_finds_each_kind_of_wrong_answer(cluster):
         ({"version": second.version}, (first.vector_ids != second.vector_ids).sum()),
     ]:
         wrong = dataclasses.replace(first, **changes)
-        assert len(check_answers(client, [wrong, second], 2)) == expected_count > 0
+        assert len(check_answers(client, "checked", [wrong, second], 2)) == expected_count > 0
 
 
 def test_parts_keep_arriving_while_no_node_answers(tmp_path):

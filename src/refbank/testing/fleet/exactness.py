@@ -65,9 +65,10 @@ def _download_vectors(client: Client, entry: LedgerEntry) -> Vectors:
     return vectors
 
 
-def _check_part_type(
+def check_answers(
     client: Client, name: str, answers: Sequence[Answer], thread_count: int
 ) -> list[str]:
+    """Return one message for each patch of part type `name` with a wrong distance or vector ID."""
     patches = np.concatenate([answer.patches for answer in answers])
     distances = np.concatenate([answer.distances for answer in answers])
     vector_ids = np.concatenate([answer.vector_ids for answer in answers])
@@ -105,12 +106,3 @@ def _check_part_type(
         f"{vector_ids[i]}, which is at {named_distances[i]:.9g}; expected {expected[i]:.9g}"
         for i in np.flatnonzero(~is_exact)
     ]
-
-
-def check_answers(client: Client, answers: Sequence[Answer], thread_count: int) -> list[str]:
-    """Return one message for each patch with a wrong distance or vector ID."""
-    violations = []
-    for name in sorted({answer.part_type for answer in answers}):
-        selected = [answer for answer in answers if answer.part_type == name]
-        violations += _check_part_type(client, name, selected, thread_count)
-    return violations

@@ -60,7 +60,9 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     shift_seconds: Period = 28_800.0  # at each multiple, all stations stop and reconnect
     shift_pause_seconds: Seconds = 2.0
 
-    checked_patch_count: OptionalCount = 2048  # in all; compared with brute force
+    # The comparison with brute force downloads every contribution of a checked part type.
+    checked_patch_count: OptionalCount = 2048  # sampled over all part types
+    checked_part_type_count: Count = 4  # at most, on each load machine
 
     def __post_init__(self) -> None:
         if self.profile not in PROFILES:

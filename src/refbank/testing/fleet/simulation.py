@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import random
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -15,7 +16,7 @@ import uvloop
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig
-from refbank.testing.fleet.exactness import check_answers
+from refbank.testing.fleet.exactness import Answer, check_answers
 from refbank.testing.fleet.processes import Run, create_async_client, create_process_pool
 from refbank.testing.fleet.recordings import Recording, UsageSample, merge_recordings
 from refbank.testing.fleet.scenario import Scenario
@@ -53,6 +54,22 @@ async def _sample_usage(run: Run) -> list[UsageSample]:
 
 def _run_usage_sampling(run: Run, is_first_machine: bool) -> list[UsageSample]:
     return uvloop.run(_sample_usage(run)) if is_first_machine else []
+
+
+def _check_sample(
+    recording: Recording, answers: list[Answer], config: ClientConfig, process_count: int
+) -> None:
+    """Add the outcome to `recording`, which must survive a cluster that no longer answers."""
+    names = list({answer.part_type for answer in answers})
+    random.shuffle(names)
+    with Client(**msgspec.structs.asdict(config)) as client:
+        for name in names[: recording.scenario.checked_part_type_count]:
+            selected = [answer for answer in answers if answer.part_type == name]
+            try:
+                recording.violations += check_answers(client, name, selected, 2 * process_count)
+                recording.checked_patch_count += sum(len(answer.patches) for answer in selected)
+            except UnavailableError as error:
+                recording.errors.append(f"the answers of {name} were not checked: {error}")
 
 
 def simulate_fleet(
@@ -99,8 +116,5 @@ def simulate_fleet(
             time.sleep(_POLL_INTERVAL_SECONDS)
     recording = merge_recordings([uploads.result(), *(future.result()[0] for future in scorings)])
     recording.machine_indices, recording.usage = [machine_index], usage.result()
-    answers = [answer for future in scorings for answer in future.result()[1]]
-    with Client(**msgspec.structs.asdict(config)) as client:
-        recording.violations += check_answers(client, answers, 2 * process_count)
-    recording.checked_patch_count = sum(len(answer.patches) for answer in answers)
+    _check_sample(recording, [a for f in scorings for a in f.result()[1]], config, process_count)
     return recording

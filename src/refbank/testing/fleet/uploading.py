@@ -161,7 +161,11 @@ class _UploadLoad:
         await self._run.sleep_until(self._run.scenario.duration_seconds)
         counts: Counter[str] = Counter()
         for name in {receipt.part_type for receipt in self._receipts}:
-            counts.update(await self._client.list_contribution_ids(name))
+            try:
+                counts.update(await self._client.list_contribution_ids(name))
+            except RefbankError as error:
+                self.recording.errors.append(f"the ledger was not checked: {error!r}")
+                return
         self.recording.violations += [
             f"the head lists {receipt} {counts[receipt.contribution_id]} times"
             for receipt in self._receipts

@@ -8,7 +8,7 @@ import numpy as np
 from numba import int64
 
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
-from refbank.search.compiler import compile_entry_point, compile_function
+from refbank.search.compiler import compile_entry_point, compile_function, compile_inline
 from refbank.search.encoding import NIBBLE_MIDPOINT
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
@@ -22,9 +22,11 @@ from refbank.search.projection import (
     INFINITY,
     ROUND_UP,
     TILE_ROWS,
+    ZERO,
     balance_coordinates,
     compute_score_term,
     find_largest_magnitude,
+    measure_tail,
     project_rows,
     quantize_values,
 )
@@ -36,14 +38,17 @@ from refbank.search.scan import (
     scan_chunk,
     seed_slots,
 )
-from refbank.search.simd import compare_at_most, find_first_bit, load_vector, store_vector
-from refbank.search.structs import StructPointer, view_struct
+from refbank.search.simd import (
+    compare_at_most,
+    find_first_bit,
+    load_vector,
+    prefetch_bytes,
+    store_vector,
+)
+from refbank.search.structs import Pointer, StructPointer, view_struct
 from refbank.search.workspace import BATCH_QUERIES, SEARCH
 
 MEMBER_WORDS = BATCH_QUERIES // 64
-# The second round visits the cells whose squared center distance is within this factor of the
-# nearest one, so that nearly every query has a tight bound before it meets all other cells.
-NEAR_CELL_RATIO = np.float32(1.4)
 # In a large chunk, leaves within this fraction of the squared bound are scanned first.
 NEAR_LEAF_FRACTION = np.float32(0.1)
 MIN_TWO_PASS_LEAVES = 256
@@ -73,7 +78,7 @@ def _add_slot(
 
     store_vector(workspace.slot_points + slot_index * PANEL_AXES, load_vector(coordinates, 16))
     balance_coordinates(coordinates)
-    rank = int64(cell.rank)
+    rank = cell.rank
     scale = find_largest_magnitude(coordinates, rank) / np.float32(QUERY_CODE_LIMIT)
     codes = workspace.slot_codes + slot_index * rank
     code_sum, squared_norm, error = quantize_values(coordinates, rank, scale, codes)
@@ -81,6 +86,9 @@ def _add_slot(
     slot.term = compute_score_term(squared_norm, row.residual_low, row.residual_high)
     slot.residual_factor, slot.error = -2 * row.residual_high, (error + row.error) * ROUND_UP
     update_slot(slot, workspace.queries[slot.query].bound)
+    if cell.prefix_bytes:
+        tail_sum, tail_norm = measure_tail(codes, rank, scale, row.residual_high)
+        slot.head_bias, slot.tail_factor = -CODE_OFFSET * int(code_sum - tail_sum), -2 * tail_norm
     if cell.basis_start >= 0:
         offsets = projection.offsets + tile_row * width
         scale = find_largest_magnitude(offsets, width) / np.float32(ROW_CODE_LIMIT)
@@ -128,15 +136,42 @@ def _search_cell(
             scan_chunk(search, partition, segment, cell_index, slot_count)
 
 
+@compile_inline
+def _add_members(
+    members: Pointer, query_index: int, scores: Pointer, column: int, mask: int
+) -> None:
+    """Add the query to the cells `column + i` for each bit i of `mask`, and mark them as taken."""
+    while mask:
+        cell = column + find_first_bit(mask)
+        mask &= mask - 1
+        members[cell * MEMBER_WORDS + (query_index >> 6)] |= 1 << (query_index & 63)
+        scores[cell] = INFINITY
+
+
+@compile_inline
+def _select_cells(
+    search: StructPointer, members: Pointer, query_index: int, reach: np.float32
+) -> None:
+    """Add the query to the cells that are not taken and whose ball is within `reach`."""
+    scores = search.workspace.center_scores + query_index * search.column_count
+    for column in range(0, search.column_count, LEAF_ROWS):
+        reaches = load_vector(search.workspace.radii + column, LEAF_ROWS) + reach
+        mask = compare_at_most(load_vector(scores + column, LEAF_ROWS), reaches * reaches)
+        _add_members(members, query_index, scores, column, mask)
+
+
 @compile_function
-def _score_cells(search: StructPointer) -> None:
-    """Compute all center scores, and make each query a member of its nearest cell."""
+def _score_cells(search: StructPointer, first_round: Pointer, second_round: Pointer) -> None:
+    """Compute all center scores, and choose the cells of the first two rounds.
+
+    The first round has each query's nearest cell if its ball contains the query. The second has
+    the other balls that contain it, and the nearest cell otherwise. Nearly every query then has
+    its final bound before the third round tests all remaining cells against it.
+    """
     workspace, column_count = search.workspace, search.column_count
+    buffers = workspace.center_buffers
     for first in range(0, search.patch_count, CENTER_BATCH_ROWS):
-        count, buffers = (
-            min(CENTER_BATCH_ROWS, search.patch_count - first),
-            workspace.center_buffers,
-        )
+        count = min(CENTER_BATCH_ROWS, search.patch_count - first)
         scores = workspace.center_scores + first * column_count
         patches = search.patches + first * search.dimension
         for part_index in range(search.part_count):
@@ -149,71 +184,76 @@ def _score_cells(search: StructPointer) -> None:
         for index in range(first, first + count):
             scores = workspace.center_scores + index * column_count
             column = find_minimum_index(scores, column_count)
-            workspace.queries[index].nearest_center_score = scores[column]
-            workspace.cell_members[column * MEMBER_WORDS + (index >> 6)] |= 1 << (index & 63)
-            scores[column] = INFINITY
+            is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
+            _add_members(first_round if is_inside else second_round, index, scores, column, 1)
+            _select_cells(search, second_round, index, ZERO)
 
 
 @compile_function
-def _select_cells(search: StructPointer, is_near: bool) -> int:
-    """Make each query a member of the unvisited cells whose ball is within its bound.
-
-    Return the number of such pairs that are left for a later round because they are not near.
-    """
-    workspace, postponed_count = search.workspace, 0
-    for index in range(search.patch_count):
-        query, column = workspace.queries[index], 0
-        scores = workspace.center_scores + index * search.column_count
-        reach = query.bound + query.center_error
-        near_limit = query.nearest_center_score * NEAR_CELL_RATIO if is_near else INFINITY
-        for part_index in range(search.part_count):
-            part = search.parts[part_index]
-            for start in range(0, part.center_codes.block_count * LEAF_ROWS, LEAF_ROWS):
-                block_scores = load_vector(scores + column, LEAF_ROWS)
-                reaches = load_vector(part.radii + start, LEAF_ROWS) + reach
-                within_reach = compare_at_most(block_scores, reaches * reaches)
-                mask = within_reach & compare_at_most(block_scores, near_limit)
-                postponed_count += mask != within_reach
+def _search_cells(search: StructPointer, members: Pointer, is_near: bool) -> None:
+    """Search every cell that has members, and clear its member bits."""
+    workspace, word_count = search.workspace, (search.patch_count + 63) >> 6
+    active_cells = workspace.active_cells
+    for part_index in range(search.part_count):
+        part, active_count = search.parts[part_index], 0
+        partition = part.partition
+        for cell_index in range(partition.cell_count):
+            mask = 0
+            for word_index in range(MEMBER_WORDS):
+                mask |= members[cell_index * MEMBER_WORDS + word_index]
+            if mask:
+                active_cells[active_count] = cell_index
+                active_count += 1
+        for position in range(active_count):
+            cell_index, member_count = active_cells[position], int64(0)
+            words = members + cell_index * MEMBER_WORDS
+            for word_index in range(word_count):
+                mask, words[word_index] = words[word_index], 0
                 while mask:
-                    cell = column + find_first_bit(mask)
+                    query_index = 64 * word_index + find_first_bit(mask)
                     mask &= mask - 1
-                    workspace.cell_members[cell * MEMBER_WORDS + (index >> 6)] |= 1 << (index & 63)
-                    scores[cell] = INFINITY
-                column += LEAF_ROWS
-    return postponed_count
+                    workspace.members[member_count] = query_index
+                    member_count += workspace.queries[query_index].bound >= 0
+            for index in range(min(member_count, TILE_ROWS)):
+                patch = search.patches + workspace.members[index] * search.dimension
+                prefetch_bytes(patch, 4 * search.dimension)
+            upcoming = active_cells[min(position + 1, active_count - 1)]
+            workspace.projection.upcoming_basis_start = partition.cells[upcoming].basis_start
+            prefetch_bytes(partition.centers + upcoming * partition.width, 4 * partition.width)
+            for segment_index in range(part.segment_count):
+                segment = part.segments[segment_index]
+                chunk = segment.chunks[cell_index]
+                prefetch_bytes(segment.chunks[upcoming], 64)
+                if chunk.leaf_count:
+                    prefetch_bytes(segment.boxes + chunk.box_start, 4 * BOX_BLOCK_SIZE)
+                    prefetch_bytes(segment.leaves[chunk.leaf_start], 128)
+                    prefetch_bytes(segment.live_masks + chunk.leaf_start, 128)
+            _search_cell(search, part, cell_index, member_count, is_near)
+        members = members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
 
 
 @compile_entry_point
 def search_batch(argument: Any) -> None:
     """Lower `distances` and set `row_ids` for at most `BATCH_QUERIES` patches."""
     search = view_struct(argument, SEARCH)
-    workspace = search.workspace
+    workspace, column = search.workspace, 0
+    for part_index in range(search.part_count):
+        part = search.parts[part_index]
+        for start in range(0, part.center_codes.block_count * LEAF_ROWS, LEAF_ROWS):
+            store_vector(workspace.radii + column, load_vector(part.radii + start, LEAF_ROWS))
+            column += LEAF_ROWS
     for index in range(search.patch_count):
         query = workspace.queries[index]
         query.distance, query.row_id = search.distances[index], search.row_ids[index]
         query.excluded_row_id, query.center_error = search.excluded_row_ids[index], 0
         update_bound(search, query)
-    _score_cells(search)
-    postponed_count = 1
-    for round_index in range(1 if search.is_seed_only else 3):
-        if postponed_count == 0:
-            break
-        if round_index > 0:
-            postponed_count = _select_cells(search, round_index == 1)
-        part_members = workspace.cell_members
-        for part_index in range(search.part_count):
-            part = search.parts[part_index]
-            for cell_index in range(part.partition.cell_count):
-                words, member_count = part_members + cell_index * MEMBER_WORDS, int64(0)
-                for word_index in range((search.patch_count + 63) >> 6):
-                    mask, words[word_index] = words[word_index], 0
-                    while mask:
-                        workspace.members[member_count] = 64 * word_index + find_first_bit(mask)
-                        member_count += 1
-                        mask &= mask - 1
-                if member_count:
-                    _search_cell(search, part, cell_index, member_count, round_index < 2)
-            part_members = part_members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
+    members, round_size = workspace.cell_members, search.column_count * MEMBER_WORDS
+    _score_cells(search, members, members + round_size)
+    for round_index in range(2 if search.is_seed_only else 3):
+        for index in range(search.patch_count if round_index == 2 else 0):
+            query = workspace.queries[index]
+            _select_cells(search, members, index, query.bound + query.center_error)
+        _search_cells(search, members + (round_index & 1) * round_size, round_index < 2)
     for index in range(search.patch_count):
         query = workspace.queries[index]
         search.distances[index], search.row_ids[index] = query.distance, query.row_id

@@ -51,7 +51,7 @@ from refbank.search.structs import (
     create_struct,
     view_struct,
 )
-from refbank.search.threads import run_in_ranges
+from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 # Rows that are compared with one block of centers while it is in the L1 cache.
@@ -68,7 +68,6 @@ NEAREST_TASK = StructType(
     scores=CPointer(float32),
     vectors=CPointer(float32),
     row_count=int64,
-    neighbor_count=int64,
     nearest=CPointer(int64),
     nearest_scores=CPointer(float32),
 )
@@ -123,14 +122,11 @@ class CenterCodes:
         )
 
     def find_nearest(
-        self, vectors: Vectors, neighbor_count: int, thread_count: int
+        self, vectors: Vectors, thread_count: int
     ) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
-        """Return each row's approximately nearest centers and their squared distances.
-
-        Both arrays have shape (row_count, min(neighbor_count, center_count)).
-        """
-        shape = len(vectors), min(neighbor_count, len(self.errors))
-        nearest, nearest_scores = np.empty(shape, np.int64), np.empty(shape, np.float32)
+        """Return each row's approximately nearest center and its squared distance."""
+        nearest = np.empty(len(vectors), np.int64)
+        nearest_scores = np.empty(len(vectors), np.float32)
 
         def process_range(start: int, end: int) -> None:
             score_count = CENTER_BATCH_ROWS * self.block_count * LEAF_ROWS
@@ -141,12 +137,11 @@ class CenterCodes:
                 scores=allocate_aligned(score_count, np.float32),
                 vectors=vectors[start:end],
                 row_count=end - start,
-                neighbor_count=shape[1],
                 nearest=nearest[start:end],
                 nearest_scores=nearest_scores[start:end],
             ).run_kernel(_find_nearest_centers)
 
-        run_in_ranges(process_range, len(vectors), thread_count)
+        run_in_ranges(process_range, len(vectors), MIN_THREAD_ROWS, thread_count)
         return nearest, nearest_scores
 
 
@@ -195,7 +190,7 @@ def score_centers(
                 (dimension + 3) >> 2,
                 (codes, codes + width, codes + 2 * width, codes + 3 * width),
                 (tile[0].bias, tile[1].bias, tile[2].bias, tile[3].bias),
-                matrix,
+                None,
                 0,
             )
             for index in range(4):
@@ -229,8 +224,5 @@ def _find_nearest_centers(argument: Any) -> None:
         score_centers(task.center_codes, vectors, count, task.buffers, task.scores, stride)
         for index in range(count):
             scores = task.scores + index * stride
-            for neighbor in range(task.neighbor_count):
-                center = find_minimum_index(scores, stride)
-                position = (first + index) * task.neighbor_count + neighbor
-                task.nearest[position], task.nearest_scores[position] = center, scores[center]
-                scores[center] = INFINITY
+            center = find_minimum_index(scores, stride)
+            task.nearest[first + index], task.nearest_scores[first + index] = center, scores[center]

@@ -19,6 +19,7 @@ from refbank.search.layout import (
     ROW_CODE_LIMIT,
     SEGMENT,
     WORD_SCALE,
+    get_leaf_block,
 )
 from refbank.search.projection import (
     ABSOLUTE_MARGIN,
@@ -34,6 +35,7 @@ from refbank.search.projection import (
     compute_norm_bound,
     compute_score_term,
     find_largest_magnitude,
+    measure_tail,
     project_rows,
     quantize_values,
     subtract_center,
@@ -109,15 +111,13 @@ def _decode_basis(basis: Pointer, rank: int, width: int, axes: Pointer) -> None:
 def _project_leaf(task: StructPointer, leaf_index: int) -> np.float32:
     """Fill the leaf's box, `task.rows` and `task.coordinates`; return the largest coordinate."""
     partition, projection, leaf = task.partition, task.projection, task.segment.leaves[leaf_index]
-    width, rank, cell_index = partition.width, int(partition.cells[leaf.cell].rank), int(leaf.cell)
+    width, rank, cell_index = partition.width, partition.cells[leaf.cell].rank, int64(leaf.cell)
     vectors = task.segment.vectors + leaf.row_start * partition.dimension
     low = task.leaf_boxes + leaf_index * 2 * BOX_AXES
     high, magnitude = low + BOX_AXES, ZERO
     for first in range(0, task.leaf_sizes[leaf_index], TILE_ROWS):
         count = min(TILE_ROWS, task.leaf_sizes[leaf_index] - first)
-        project_rows(
-            partition, int64(cell_index), vectors, task.row_indices + first, count, projection
-        )
+        project_rows(partition, cell_index, vectors, task.row_indices + first, count, projection)
         for index in range(count):
             source, row = projection.rows[index], task.rows[first + index]
             row.error, row.residual_low = source.error, source.residual_low
@@ -132,7 +132,7 @@ def _project_leaf(task: StructPointer, leaf_index: int) -> np.float32:
             low[PANEL_AXES] = min(low[PANEL_AXES], row.residual_low)
             high[PANEL_AXES] = max(high[PANEL_AXES], row.residual_high)
             balance_coordinates(coordinates)
-            magnitude = max(magnitude, find_largest_magnitude(coordinates, int64(rank)))
+            magnitude = max(magnitude, find_largest_magnitude(coordinates, rank))
     return magnitude
 
 
@@ -196,13 +196,12 @@ def encode_leaves(argument: Any) -> None:
     for leaf_index in range(task.leaf_start, task.leaf_end):
         leaf = segment.leaves[leaf_index]
         cell, chunk = partition.cells[leaf.cell], segment.chunks[leaf.cell]
-        rank = int64(cell.rank)
+        rank = cell.rank
         if cell.basis_start >= 0 and decoded_cell != leaf.cell:
             _decode_basis(partition.bases + cell.basis_start, rank, partition.width, task.axes)
             decoded_cell = leaf.cell
         leaf.scale = _project_leaf(task, leaf_index) / np.float32(ROW_CODE_LIMIT)
-        leaf_offset = (leaf_index - chunk.leaf_start) * (LEAF_HEADER_BYTES + LEAF_ROWS * rank)
-        block = segment.codes + (chunk.code_start + leaf_offset)
+        block = get_leaf_block(segment, chunk, cell, leaf_index - chunk.leaf_start)
         header = cast_pointer(block, np.float32)
         block_words = cast_pointer(block + LEAF_HEADER_BYTES, np.uint32)
         for lane in range(task.leaf_sizes[leaf_index]):
@@ -211,6 +210,9 @@ def encode_leaves(argument: Any) -> None:
             leaf.error = max(leaf.error, (error + row.error) * ROUND_UP)
             header[lane] = compute_score_term(squared_norm, row.residual_low, row.residual_high)
             header[LEAF_ROWS + lane] = row.residual_high
+            if cell.prefix_bytes:
+                _, tail_norm = measure_tail(task.codes, rank, leaf.scale, row.residual_high)
+                header[lane - LEAF_ROWS] = tail_norm
             for step in range(rank >> 2):
                 block_words[step * LEAF_ROWS + lane] = code_words[step] ^ _SIGN_BITS
             if cell.basis_start >= 0:

@@ -16,9 +16,6 @@ from refbank.search.query import Search
 from refbank.search.segment import Segment
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 
-# An added row whose residual or norm exceeds its cell's typical one by this factor has drifted.
-DRIFT_RATIO = 2.5
-
 
 class ExactIndex:
     """An immutable set of rows with unique ids. Every method is thread-safe."""
@@ -30,15 +27,24 @@ class ExactIndex:
 
     @classmethod
     def build(
-        cls, vectors: ArrayLike, *, row_ids: ArrayLike | None = None, thread_count: int = 1
+        cls,
+        vectors: ArrayLike,
+        *,
+        row_ids: ArrayLike | None = None,
+        thread_count: int = 1,
+        expected_query_count: float = np.inf,
     ) -> ExactIndex:
-        """Index a copy of `vectors`. `row_ids` are unique and nonnegative; default: 0, 1, ..."""
+        """Index a copy of `vectors`. `row_ids` are unique and nonnegative; default: 0, 1, ...
+
+        With `expected_query_count`, the build skips the steps that so few queries do not repay.
+        """
         rows = convert_to_rows(vectors, allow_empty=True)
         if row_ids is None:
             ids = np.arange(len(rows))
         else:
             ids = _convert_new_ids(row_ids, len(rows), "row_ids")
-        return cls(rows.shape[1], [Part.build(rows, ids, thread_count)] if len(rows) else [])
+        parts = [Part.build(rows, ids, thread_count, expected_query_count)] if len(rows) else []
+        return cls(rows.shape[1], parts)
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> ExactIndex:
@@ -117,10 +123,7 @@ class ExactIndex:
         if not parts or 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
             vectors, ids = collect_rows(segments, vectors, ids)
             return ExactIndex.build(vectors, row_ids=ids, thread_count=thread_count)
-        partition = parts[0].partition
-        labels = partition.center_codes.find_nearest(vectors, 1, thread_count)[0].ravel()
-        labels, misfits = partition.reassign_outliers(vectors, labels, thread_count)
-        fits = misfits <= DRIFT_RATIO
+        labels, fits = parts[0].partition.assign_rows(vectors, thread_count)
         if fits.any():
             parts[0] = parts[0].add_rows(vectors[fits], ids[fits], labels[fits], thread_count)
         if not fits.all():
@@ -229,5 +232,5 @@ def search_indexes(
 def compile_kernels() -> None:
     """Compile every kernel, or load it from the cache."""
     rows = np.eye(2, dtype=np.float32)
-    ExactIndex.build(rows).update(rows[:1], [2], [], thread_count=1).search(rows)
+    ExactIndex.build(rows).update(rows[:1], [2], []).search(rows)
     compute_distances(rows, rows)

@@ -14,14 +14,19 @@ from numba import float32, int16, int32, int64, uint8
 from numba.types import CPointer
 from numpy.typing import NDArray
 
-from refbank.search.structs import StructType
+from refbank.search.compiler import compile_inline
+from refbank.search.structs import Pointer, StructPointer, StructType
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 LEAF_ROWS = 64
 # A leaf is float32 norms[64], float32 residuals[64], then uint8 codes[rank / 4][64][4].
 # A block of 64 centers has the same shape, with scales instead of residuals.
 LEAF_HEADER_BYTES = 2 * 4 * LEAF_ROWS
+# With a basis of this rank or more, the first axes are scanned alone as a filter. Each leaf is
+# then preceded by float32 [64]: the norms of everything that these head axes leave out.
+MIN_FILTERED_RANK = 64
+HEAD_AXES = 32
 CODE_OFFSET = 128  # Added to a signed row code to store it as uint8.
 ROW_CODE_LIMIT = 127
 
@@ -38,7 +43,9 @@ GROUP_ROWS = BOX_LANES * LEAF_ROWS
 CELL = StructType(
     "Cell",
     basis_start=int64,  # -1 for the identity basis
-    rank=int32,
+    leaf_bytes=int32,
+    prefix_bytes=int32,  # of the norms that precede a filtered leaf; included in leaf_bytes
+    rank=int64,
     projection_error=float32,  # bound on the coordinates' error, relative to the offset's norm
     typical_radius=float32,
     typical_residual=float32,
@@ -96,6 +103,14 @@ PART = StructType(
 )
 
 Count = TypeVar("Count", int, NDArray[np.int64])
+
+
+@compile_inline
+def get_leaf_block(
+    segment: StructPointer, chunk: StructPointer, cell: StructPointer, leaf: int
+) -> Pointer:
+    """Return the header and codes of leaf number `leaf` of `chunk`."""
+    return segment.codes + (chunk.code_start + cell.prefix_bytes + leaf * cell.leaf_bytes)
 
 
 def count_blocks(count: Count, block_size: int) -> Count:

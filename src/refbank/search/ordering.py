@@ -13,17 +13,18 @@ from refbank.search.compiler import compile_entry_point, compile_function
 from refbank.search.layout import BOX_AXES, GROUP_ROWS, LEAF_ROWS
 from refbank.search.partition import (
     MEASUREMENT_COUNT,
-    OUTLIER_RATIO,
     RESIDUAL_COLUMN,
     Indices,
     Partition,
     sort_labels,
 )
 from refbank.search.structs import Pointer, StructType, create_struct, view_struct
-from refbank.search.threads import run_in_ranges
+from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 VARIANCE_SAMPLE_ROWS = 128
+# A row is an outlier if its residual exceeds the cell's typical one by this factor.
+OUTLIER_RATIO = 1.25
 
 ORDER_TASK = StructType(
     "OrderTask",
@@ -62,7 +63,8 @@ def order_rows(
             stack=np.empty(256, np.int64),
         ).run_kernel(_order_cells)
 
-    run_in_ranges(process_range, cell_count, thread_count)
+    min_cell_count = 1 + cell_count * MIN_THREAD_ROWS // len(labels)
+    run_in_ranges(process_range, cell_count, min_cell_count, thread_count)
     return by_label[positions], measurements
 
 

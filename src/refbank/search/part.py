@@ -31,9 +31,11 @@ class Part:
     segments: tuple[Segment, ...]
 
     @classmethod
-    def build(cls, vectors: Vectors, row_ids: VectorIds, thread_count: int) -> Part:
+    def build(
+        cls, vectors: Vectors, row_ids: VectorIds, thread_count: int, query_count: float = np.inf
+    ) -> Part:
         """Train a partition on at least one row, and encode the rows."""
-        partition, labels = train_partition(vectors, thread_count)
+        partition, labels = train_partition(vectors, query_count, thread_count)
         return cls(partition, (encode_segment(partition, vectors, row_ids, labels, thread_count),))
 
     @classmethod

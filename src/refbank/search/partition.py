@@ -16,6 +16,9 @@ from refbank.search.centers import CenterCodes
 from refbank.search.compiler import compile_entry_point
 from refbank.search.layout import (
     CELL,
+    LEAF_HEADER_BYTES,
+    LEAF_ROWS,
+    MIN_FILTERED_RANK,
     PANEL_AXES,
     PARTITION,
     WORD_SCALE,
@@ -23,7 +26,6 @@ from refbank.search.layout import (
     count_blocks,
 )
 from refbank.search.projection import (
-    ABSOLUTE_MARGIN,
     PROJECTION,
     RELATIVE_MARGIN,
     TILE_ROWS,
@@ -32,7 +34,7 @@ from refbank.search.projection import (
 )
 from refbank.search.simd import load_vector, prefetch_bytes, store_vector
 from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct, view_struct
-from refbank.search.threads import run_in_ranges
+from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 Indices = NDArray[np.int64]
@@ -41,9 +43,8 @@ Indices = NDArray[np.int64]
 RESIDUAL_COLUMN = PANEL_AXES
 NORM_COLUMN = PANEL_AXES + 1
 MEASUREMENT_COUNT = PANEL_AXES + 2
-# A row is an outlier if its residual or norm exceeds the cell's typical value by this factor.
-OUTLIER_RATIO = 1.25
-ALTERNATIVE_CELL_COUNT = 8
+# An added row whose residual or norm exceeds its cell's typical one by this factor has drifted.
+DRIFT_RATIO = 2.5
 
 MEASURE_TASK = StructType(
     "MeasureTask",
@@ -90,7 +91,8 @@ class Partition:
             typical = model.typical_radius, model.typical_residual
             if model.basis is None:
                 rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
-                cells[index] = -1, rank, RELATIVE_MARGIN, *typical
+                leaf_bytes = LEAF_HEADER_BYTES + LEAF_ROWS * rank
+                cells[index] = -1, leaf_bytes, 0, rank, RELATIVE_MARGIN, *typical
                 continue
             rank = model.basis.shape[1]
             words = np.zeros((width, rank))
@@ -98,7 +100,10 @@ class Partition:
             difference = words[:dimension] / WORD_SCALE - model.basis
             basis_error = np.sqrt(np.linalg.eigvalsh(difference.T @ difference)[-1])
             offset_error = np.sqrt(dimension) / (2 * WORD_SCALE) * (1 + basis_error)
-            cells[index] = start, rank, basis_error + offset_error + RELATIVE_MARGIN, *typical
+            error = basis_error + offset_error + RELATIVE_MARGIN
+            prefix_bytes = 4 * LEAF_ROWS if rank >= MIN_FILTERED_RANK else 0
+            leaf_bytes = prefix_bytes + LEAF_HEADER_BYTES + LEAF_ROWS * rank
+            cells[index] = start, leaf_bytes, prefix_bytes, rank, error, *typical
             panels = words.reshape(width // 2, 2, -1, PANEL_AXES).transpose(2, 0, 3, 1)
             bases[start : start + words.size] = panels.ravel()
             start += words.size
@@ -145,46 +150,19 @@ class Partition:
                 measurements=measurements[start:end],
             ).run_kernel(_measure_rows)
 
-        run_in_ranges(process_range, len(labels), thread_count)
+        run_in_ranges(process_range, len(labels), MIN_THREAD_ROWS, thread_count)
         return measurements
 
-    def compute_misfits(
-        self, vectors: Vectors, row_indices: Indices, labels: Indices, thread_count: int
-    ) -> NDArray[np.float64]:
-        """Return the larger of each row's residual and norm, relative to its cell's typical one."""
-        order = sort_labels(labels)
-        measurements = self.measure_rows(vectors, row_indices[order], labels[order], thread_count)
-        misfits = np.zeros(len(labels))
-        for column, name in (RESIDUAL_COLUMN, "typical_residual"), (NORM_COLUMN, "typical_radius"):
-            typical = self.cells[name].astype(np.float64) + ABSOLUTE_MARGIN
-            misfits[order] = np.maximum(
-                misfits[order], measurements[:, column] / typical[labels[order]]
-            )
-        return misfits
-
-    def reassign_outliers(
-        self, vectors: Vectors, labels: Indices, thread_count: int
-    ) -> tuple[Indices, NDArray[np.float64]]:
-        """Move each outlier to a nearby cell in which it is none; return labels and misfits.
-
-        The nearest center often belongs to another subspace, and one such row loosens the
-        residual bound of its whole leaf.
-        """
-        labels = labels.copy()
-        misfits = self.compute_misfits(vectors, np.arange(len(labels)), labels, thread_count)
-        all_outliers = np.flatnonzero(misfits > OUTLIER_RATIO)
-        for start in range(0, len(all_outliers), 65536):
-            outliers = all_outliers[start : start + 65536]
-            rows = vectors[outliers]
-            cells, _ = self.center_codes.find_nearest(rows, ALTERNATIVE_CELL_COUNT, thread_count)
-            row_indices = np.repeat(np.arange(len(rows)), cells.shape[1])
-            alternatives = self.compute_misfits(rows, row_indices, cells.ravel(), thread_count)
-            alternatives = alternatives.reshape(cells.shape)
-            best = np.arange(len(rows)), alternatives.argmin(axis=1)
-            is_better = alternatives[best] * OUTLIER_RATIO < misfits[outliers]
-            labels[outliers[is_better]] = cells[best][is_better]
-            misfits[outliers[is_better]] = alternatives[best][is_better]
-        return labels, misfits
+    def assign_rows(self, vectors: Vectors, thread_count: int) -> tuple[Indices, NDArray[np.bool_]]:
+        """Return each new row's nearest cell, and whether the row resembles that cell's rows."""
+        labels, _ = self.center_codes.find_nearest(vectors, thread_count)
+        order, fits = sort_labels(labels), np.empty(len(labels), np.bool_)
+        measurements = self.measure_rows(vectors, order, labels[order], thread_count)
+        cells = self.cells[labels[order]]
+        fits[order] = (measurements[:, NORM_COLUMN] <= DRIFT_RATIO * cells["typical_radius"]) & (
+            measurements[:, RESIDUAL_COLUMN] <= DRIFT_RATIO * cells["typical_residual"]
+        )
+        return labels, fits
 
 
 def sort_labels(labels: Indices) -> Indices:

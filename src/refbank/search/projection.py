@@ -6,11 +6,11 @@ docs/search.md derives the margins.
 from __future__ import annotations
 
 import numpy as np
-from numba import float32, int16, int32
+from numba import float32, int16, int32, int64
 from numba.types import CPointer
 
 from refbank.search.compiler import compile_function, compile_inline
-from refbank.search.layout import PANEL_AXES, WORD_SCALE
+from refbank.search.layout import HEAD_AXES, PANEL_AXES, WORD_SCALE
 from refbank.search.products import multiply_tile
 from refbank.search.simd import (
     apply_hadamard,
@@ -60,6 +60,7 @@ PROJECTION = StructType(
     offsets=CPointer(float32),
     words=CPointer(int16),
     coordinates=CPointer(float32),
+    upcoming_basis_start=int64,  # prefetched during the multiplication
 )
 
 
@@ -71,6 +72,7 @@ def allocate_projection(width: int) -> Struct:
         offsets=allocate_aligned(TILE_ROWS * width, np.float32),
         words=allocate_aligned(TILE_ROWS * width, np.int16),
         coordinates=allocate_aligned(TILE_ROWS * width, np.float32),
+        upcoming_basis_start=0,
     )
 
 
@@ -134,6 +136,20 @@ def quantize_values(
 
 
 @compile_inline
+def measure_tail(
+    codes: Pointer, rank: int, scale: np.float32, residual_high: np.float32
+) -> tuple[np.float32, np.float32]:
+    """Return the sum of the codes after the head axes, and their norm joined with the residual."""
+    sums = squares = create_zeros(16)
+    for axis in range(HEAD_AXES, rank, 16):
+        values = convert_to_float(load_vector(codes + axis, 16))
+        sums += values
+        squares += values * values
+    squared_norm = reduce_sum(squares) * scale * scale + residual_high * residual_high
+    return reduce_sum(sums), compute_norm_bound(squared_norm)
+
+
+@compile_inline
 def balance_coordinates(coordinates: Pointer) -> None:
     """Rotate the first panel so that its axes have equal variance, which shrinks the scale."""
     store_vector(coordinates, apply_hadamard(load_vector(coordinates, PANEL_AXES)))
@@ -188,11 +204,12 @@ def project_rows(
         words + 6 * width,
         words + 7 * width,
     )
-    zero = int32(0)
+    zero, upcoming_basis = int32(0), partition.bases + projection.upcoming_basis_start
     biases = (zero, zero, zero, zero, zero, zero, zero, zero)
     for axis in range(0, cell.rank, PANEL_AXES):
         panel = partition.bases + (cell.basis_start + axis * width)
-        products = multiply_tile(panel, PANEL_AXES, (dimension + 1) >> 1, tile, biases, panel, 0)
+        step_count, target = (dimension + 1) >> 1, upcoming_basis + axis * width
+        products = multiply_tile(panel, PANEL_AXES, step_count, tile, biases, target, 64)
         for index in range(TILE_ROWS):
             factor = projection.rows[index].norm * np.float32(1 / (WORD_SCALE * WORD_SCALE))
             values = convert_to_float(products[index]) * factor

@@ -75,15 +75,20 @@ class Search:
         )
         if batch_count <= 1:
             return [slice(None) if selection is None else selection]
+        if sum(len(part.partition.cells) for part in self.parts) == 1:
+            batches = np.array_split(np.arange(count), batch_count)
+            if selection is None:
+                return [slice(batch[0], batch[-1] + 1) for batch in batches]
+            return [selection[batch] for batch in batches]
         patches = self.patches if selection is None else self.patches[selection]
         labels, scores, first_label = np.zeros(count, np.int64), np.full(count, np.inf), 0
-        # Below one batch per thread, starting threads takes longer than finding the cells.
-        thread_count = min(self.thread_count, -(-count // BATCH_QUERIES))
         for part in self.parts:
-            cells, cell_scores = part.partition.center_codes.find_nearest(patches, 1, thread_count)
-            is_nearer = cell_scores[:, 0] < scores
-            labels[is_nearer] = first_label + cells[is_nearer, 0]
-            scores[is_nearer] = cell_scores[is_nearer, 0]
+            cells, cell_scores = part.partition.center_codes.find_nearest(
+                patches, self.thread_count
+            )
+            is_nearer = cell_scores < scores
+            labels[is_nearer] = first_label + cells[is_nearer]
+            scores[is_nearer] = cell_scores[is_nearer]
             first_label += part.column_count
         order = sort_labels(labels)
         return np.array_split(order if selection is None else selection[order], batch_count)

@@ -7,11 +7,11 @@ from numba import int64
 
 from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.distances import compute_pointer_distance
-from refbank.search.layout import LEAF_HEADER_BYTES, LEAF_ROWS
+from refbank.search.layout import LEAF_ROWS, get_leaf_block
 from refbank.search.products import multiply_nibbles
 from refbank.search.projection import ABSOLUTE_MARGIN, ROUND_UP
 from refbank.search.simd import find_first_bit, prefetch_bytes
-from refbank.search.structs import Pointer, StructPointer, cast_pointer
+from refbank.search.structs import StructPointer, cast_pointer
 
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
@@ -31,12 +31,6 @@ def update_bound(search: StructPointer, query: StructPointer) -> None:
 def update_slot(slot: StructPointer, bound: np.float32) -> None:
     """Set the slot's thresholds for the query's current `bound`."""
     slot.reach = bound + slot.error
-
-
-@compile_inline
-def get_leaf_block(segment: StructPointer, chunk: StructPointer, rank: int, leaf: int) -> Pointer:
-    """Return the header and codes of leaf number `leaf` of `chunk`."""
-    return segment.codes + (chunk.code_start + leaf * (LEAF_HEADER_BYTES + LEAF_ROWS * rank))
 
 
 @compile_inline
@@ -109,12 +103,11 @@ def collect_candidates(
     while hit_scans:
         hit_index = find_first_bit(hit_scans)
         hit_scans &= hit_scans - 1
-        workspace.counters.hits += 1
         hit, products = workspace.hits[hit_index], workspace.hit_products + hit_index * LEAF_ROWS
         slot_index, mask = workspace.visitors[hit.position], hit.mask
         leaf = segment.leaves[chunk.leaf_start + hit.leaf]
         factor, term = slots[slot_index].factor * leaf.scale, slots[slot_index].term
-        terms = cast_pointer(get_leaf_block(segment, chunk, cell.rank, hit.leaf), np.float32)
+        terms = cast_pointer(get_leaf_block(segment, chunk, cell, hit.leaf), np.float32)
         while mask:
             lane = find_first_bit(mask)
             mask &= mask - 1

@@ -9,15 +9,16 @@ from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
+    HEAD_AXES,
     LEAF_HEADER_BYTES,
     LEAF_ROWS,
     PANEL_AXES,
+    get_leaf_block,
 )
 from refbank.search.products import multiply_tile
 from refbank.search.projection import INFINITY, ZERO
 from refbank.search.refinement import (
     collect_candidates,
-    get_leaf_block,
     refine_candidates,
     verify_candidates,
 )
@@ -27,10 +28,12 @@ from refbank.search.simd import (
     convert_to_float,
     create_zeros,
     find_first_bit,
+    fold_minimum,
     load_vector,
     mask_with_infinity,
     prefetch_bytes,
     reduce_minimum,
+    select_by_bit,
     select_maximum,
     select_minimum,
     store_vector,
@@ -44,6 +47,7 @@ from refbank.search.workspace import (
 )
 
 SEED_LEAF_COUNT = 3
+HEAD_BYTES = LEAF_HEADER_BYTES + LEAF_ROWS * (4 + HEAD_AXES)
 PREFETCH_DISTANCE_BYTES = 6144
 
 
@@ -90,6 +94,77 @@ def _select_rows(
     return int(compare_at_most(scores, reach * reach - slot.term))
 
 
+@compile_inline
+def _passes_head(
+    header: Pointer, leaf: StructPointer, slot: StructPointer, integers: Vector
+) -> int:
+    """Return 1 if the head axes leave any row of the leaf within reach, and otherwise 0."""
+    reach = slot.reach + leaf.error
+    scores = load_vector(header + -LEAF_ROWS, LEAF_ROWS) * slot.tail_factor
+    scores += load_vector(header, LEAF_ROWS)
+    scores += convert_to_float(integers) * (slot.factor * leaf.scale)
+    return int(compare_at_most(fold_minimum(scores), reach * reach - slot.term) != 0)
+
+
+@compile_function
+def _filter_visits(
+    workspace: StructPointer,
+    segment: StructPointer,
+    chunk: StructPointer,
+    cell: StructPointer,
+    visit_count: int,
+) -> int:
+    """Remove the visitors that the head axes rule out; return the number of remaining visits."""
+    visits, visitors, slots = workspace.visits, workspace.visitors, workspace.slots
+    codes, leaves, rank = workspace.slot_codes, segment.leaves[chunk.leaf_start], cell.rank
+    blocks, block_bytes = get_leaf_block(segment, chunk, cell, 0), cell.leaf_bytes
+    counters, scan_count = workspace.counters, visits[visit_count - 1].end
+    counters.head_scans += scan_count
+    counters.code_bytes += visit_count * HEAD_BYTES
+    counters.multiplications += scan_count * LEAF_ROWS * HEAD_AXES
+    kept_visit_count = kept_count = int64(0)
+    for index in range(visit_count):
+        number, start, end = visits[index].leaf, visits[index].start, visits[index].end
+        block, leaf, kept_start = blocks + number * block_bytes, leaves[number], kept_count
+        header, matrix = cast_pointer(block, np.float32), block + LEAF_HEADER_BYTES
+        upcoming = blocks + visits[min(index + 2, visit_count - 1)].leaf * block_bytes
+        prefetch_bytes(upcoming + -cell.prefix_bytes, HEAD_BYTES)
+        for first in range(start, end, 64):
+            count, tile, passed = min(64, end - first), visitors + first, 0
+            for row in range(0, count, 4):
+                a, b = tile[row], tile[min(row + 1, count - 1)]
+                c, d = tile[min(row + 2, count - 1)], tile[min(row + 3, count - 1)]
+                products = multiply_tile(
+                    matrix,
+                    LEAF_ROWS,
+                    HEAD_AXES // 4,
+                    (codes + a * rank, codes + b * rank, codes + c * rank, codes + d * rank),
+                    (
+                        slots[a].head_bias,
+                        slots[b].head_bias,
+                        slots[c].head_bias,
+                        slots[d].head_bias,
+                    ),
+                    None,
+                    0,
+                )
+                passed |= (
+                    _passes_head(header, leaf, slots[a], products[0])
+                    | _passes_head(header, leaf, slots[b], products[1]) << 1
+                    | _passes_head(header, leaf, slots[c], products[2]) << 2
+                    | _passes_head(header, leaf, slots[d], products[3]) << 3
+                ) << row
+            passed &= ~(-2 << (count - 1))
+            while passed:
+                visitors[kept_count] = tile[find_first_bit(passed)]
+                kept_count += 1
+                passed &= passed - 1
+        visit = visits[kept_visit_count]
+        visit.leaf, visit.start, visit.end = number, kept_start, kept_count
+        kept_visit_count += kept_count > kept_start
+    return int(kept_visit_count)
+
+
 @compile_function
 def _scan_visits(
     search: StructPointer,
@@ -105,9 +180,13 @@ def _scan_visits(
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     visits, visitors, slots = workspace.visits, workspace.visitors, workspace.slots
     codes, leaves = workspace.slot_codes, segment.leaves[chunk.leaf_start]
-    rank = int64(partition.cells[cell_index].rank)
-    block_bytes, step_count = LEAF_HEADER_BYTES + LEAF_ROWS * rank, rank >> 2
-    blocks, lead = segment.codes + chunk.code_start, 1 + PREFETCH_DISTANCE_BYTES // block_bytes
+    cell = partition.cells[cell_index]
+    if cell.prefix_bytes:
+        visit_count = _filter_visits(workspace, segment, chunk, cell, visit_count)
+        if visit_count == 0:
+            return
+    rank, block_bytes, blocks = cell.rank, cell.leaf_bytes, get_leaf_block(segment, chunk, cell, 0)
+    step_count, lead = rank >> 2, 1 + PREFETCH_DISTANCE_BYTES // block_bytes
     for index in range(min(lead, visit_count)):
         prefetch_bytes(blocks + visits[index].leaf * block_bytes, block_bytes)
     scan_count = hit_scans = candidate_count = int64(0)
@@ -170,8 +249,7 @@ def _scan_visits(
                     refine_candidates(search, partition, segment, cell_index, candidate_count)
                     candidate_count = 0
     counters, scan_count = workspace.counters, visits[visit_count - 1].end
-    counters.leaf_reads += visit_count
-    counters.code_bytes += visit_count * block_bytes
+    counters.code_bytes += visit_count * (block_bytes - (HEAD_BYTES if cell.prefix_bytes else 0))
     counters.leaf_scans += scan_count
     counters.multiplications += scan_count * LEAF_ROWS * rank
 
@@ -220,10 +298,10 @@ def scan_chunk(
                 prefetch_bytes(
                     leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE, 4 * BOX_BLOCK_SIZE
                 )
-            count = leaves = 0
-            for slot_index in range(slot_count):
-                group_slots[count] = slot_index
-                count += (group_masks[slot_index] >> group) & 1
+            count = select_by_bit(
+                group_slots, workspace.slot_numbers, group_masks, group, slot_count
+            )
+            leaves = 0
             for index in range(count):
                 block = leaf_boxes + group * BOX_BLOCK_SIZE
                 mask, scanned = _select_boxes(workspace, block, int64(group_slots[index]))
@@ -235,9 +313,9 @@ def scan_chunk(
                 visit = workspace.visits[visit_count]
                 visit.leaf = (block_index * BOX_LANES + group) * BOX_LANES + lane
                 visit.start = visitor_count
-                for index in range(count):
-                    visitors[visitor_count] = group_slots[index]
-                    visitor_count += (leaf_masks[index] >> lane) & 1
+                visitor_count += select_by_bit(
+                    visitors + visitor_count, group_slots, leaf_masks, lane, count
+                )
                 visit.end = visitor_count
                 visit_count += 1
             if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
@@ -258,7 +336,8 @@ def seed_slots(
     """Verify, for each slot, the row with the lowest score in a few of the nearest leaves."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
-    rank, visitors = int64(partition.cells[cell_index].rank), workspace.visitors
+    cell, visitors = partition.cells[cell_index], workspace.visitors
+    rank = cell.rank
     for slot_index in range(slot_count):
         slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
         group, group_distance = 0, INFINITY
@@ -286,8 +365,8 @@ def seed_slots(
             if visitors[position] < 0:
                 break
             leaf_index = chunk.leaf_start + visitors[position]
-            block = get_leaf_block(segment, chunk, rank, visitors[position])
-            upcoming = get_leaf_block(segment, chunk, rank, visitors[min(position + 1, total - 1)])
+            block = get_leaf_block(segment, chunk, cell, visitors[position])
+            upcoming = get_leaf_block(segment, chunk, cell, visitors[min(position + 1, total - 1)])
             prefetch_bytes(upcoming, LEAF_HEADER_BYTES)
             leaf, live_mask = segment.leaves[leaf_index], segment.live_masks[leaf_index]
             (products,) = multiply_tile(

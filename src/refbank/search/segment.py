@@ -16,7 +16,6 @@ from refbank.search.layout import (
     BOX_LANES,
     CHUNK,
     LEAF,
-    LEAF_HEADER_BYTES,
     LEAF_ROWS,
     RESIDUAL,
     SEGMENT,
@@ -25,7 +24,7 @@ from refbank.search.layout import (
 from refbank.search.ordering import order_rows
 from refbank.search.partition import NORM_COLUMN, Indices, Partition
 from refbank.search.structs import allocate_aligned, create_struct
-from refbank.search.threads import run_in_ranges
+from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import VectorIds, Vectors
 
 
@@ -104,7 +103,7 @@ def encode_segment(
     sizes = {
         "row_start": row_counts,
         "leaf_start": leaf_counts,
-        "code_start": leaf_counts * (LEAF_HEADER_BYTES + LEAF_ROWS * cells["rank"]),
+        "code_start": leaf_counts * cells["leaf_bytes"],
         "box_start": (count_blocks(group_counts, BOX_LANES) + group_counts) * BOX_BLOCK_SIZE,
         "residual_start": row_counts * has_basis,
     }
@@ -156,7 +155,7 @@ def encode_segment(
             **allocate_encoding_buffers(partition.width, cells["rank"][has_basis].max(initial=0)),
         ).run_kernel(encode_leaves)
 
-    run_in_ranges(process_range, len(leaves), thread_count)
+    run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)
     _arrange_boxes(segment, leaf_boxes, leaf_numbers)
     return segment
 

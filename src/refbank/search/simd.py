@@ -127,6 +127,20 @@ select_minimum = _define_selection("<")
 select_maximum = _define_selection(">")
 
 
+@intrinsic
+def fold_minimum(typing_context: Any, vector: Any) -> Any:
+    """Return the lane-wise minimum of the 16-lane parts of `vector`."""
+
+    def emit(builder: Any, result_type: Any, value: Any) -> Any:
+        while (count := value.type.count) > 16:
+            low = emit_shuffle(builder, value, value, range(count // 2))
+            high = emit_shuffle(builder, value, value, range(count // 2, count))
+            value = builder.select(builder.fcmp_ordered("<", low, high), low, high)
+        return value
+
+    return VectorType(types.float32, 16)(vector), _create_generator(emit)
+
+
 def _define_reduction(name: str, *initial_values: Any) -> Any:
     def emit(builder: Any, result_type: Any, vector: Any) -> Any:
         is_float = result_type == ir.FloatType()
@@ -245,6 +259,38 @@ def apply_hadamard(typing_context: Any, vector: Any) -> Any:
         return builder.fmul(value, result_type([0.25] * 16))
 
     return vector(vector), _create_generator(emit)
+
+
+@intrinsic
+def select_by_bit(
+    typing_context: Any, target: Any, values: Any, masks: Any, bit: Any, count: Any
+) -> Any:
+    """Copy to `target` each int32 `values[i]`, i < count, for which `masks[i]` has `bit` set.
+
+    Return how many were copied. All three arrays need 16 elements of padding.
+    """
+
+    def emit(builder: Any, result_type: Any, *arguments: Any) -> Any:
+        output, source, mask_source, bit_index, length = arguments
+        vector_type, total = ir.VectorType(INT32, 16), cgutils.alloca_once_value(builder, INT64(0))
+        bits = emit_broadcast(builder, builder.shl(INT32(1), bit_index), 16)
+        with cgutils.for_range_slice(builder, INT32(0), length, INT32(16)) as (start, _):
+            loaded, tested = (
+                emit_load(builder, builder.gep(pointer, [start]), vector_type)
+                for pointer in (source, mask_source)
+            )
+            is_set = builder.icmp_signed("!=", builder.and_(tested, bits), vector_type(None))
+            remaining = emit_broadcast(builder, builder.sub(length, start), 16)
+            is_inside = builder.icmp_signed("<", vector_type(list(range(16))), remaining)
+            kept, name = builder.and_(is_set, is_inside), "llvm.experimental.vector.compress.v16i32"
+            packed = emit_call(builder, name, vector_type, loaded, kept, vector_type(ir.Undefined))
+            address = builder.gep(output, [builder.load(total)])
+            builder.store(packed, builder.bitcast(address, vector_type.as_pointer()), align=1)
+            kept_count = builder.zext(builder.ctpop(builder.bitcast(kept, INT16)), INT64)
+            builder.store(builder.add(builder.load(total), kept_count), total)
+        return builder.load(total)
+
+    return types.int64(target, values, masks, types.int32, types.int32), _create_generator(emit)
 
 
 @intrinsic

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import os
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,27 +12,41 @@ from typing import Any, TypeVar
 
 from threadpoolctl import ThreadpoolController
 
+# About a millisecond of work on rows, which repays handing it to a thread.
+MIN_THREAD_ROWS = 2048
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
+_pools = threading.local()
 _blas_lock = threading.Lock()
 _blas_limit = ExitStack()
 _blas_user_count = 0
 
 
+def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+    """Return the calling thread's own pool, whose threads inherit its priority and end with it."""
+    key = os.getpid(), thread_count
+    if getattr(_pools, "key", None) != key:
+        _pools.key, _pools.executor = key, ThreadPoolExecutor(thread_count, "refbank-search")
+    executor: ThreadPoolExecutor = _pools.executor
+    return executor
+
+
 def map_in_threads(
     function: Callable[[Item], Result], items: Sequence[Item], thread_count: int
 ) -> list[Result]:
-    """Apply `function` to `items`. Threads are created here, so they inherit the priority."""
+    """Apply `function` to `items` on at most `thread_count` threads."""
     if min(thread_count, len(items)) <= 1:
         return [function(item) for item in items]
-    with ThreadPoolExecutor(thread_count, "refbank-search") as executor:
-        return list(executor.map(function, items))
+    return list(_get_executor(thread_count).map(function, items))
 
 
-def run_in_ranges(function: Callable[[int, int], None], count: int, thread_count: int) -> None:
-    """Call `function(start, end)` on ranges that together cover `range(count)`."""
-    size = max(1, count if thread_count == 1 else -(-count // (4 * thread_count)))
+def run_in_ranges(
+    function: Callable[[int, int], None], count: int, min_size: int, thread_count: int
+) -> None:
+    """Call `function(start, end)` on ranges of at least `min_size` that cover `range(count)`."""
+    size = max(min_size, count if thread_count == 1 else -(-count // (2 * thread_count)))
     map_in_threads(
         lambda start: function(start, min(start + size, count)), range(0, count, size), thread_count
     )

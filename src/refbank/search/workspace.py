@@ -18,7 +18,7 @@ from refbank.search.structs import Struct, StructType, allocate_aligned, create_
 BATCH_QUERIES = 1024
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
-VISITOR_THRESHOLD = 4 * BATCH_QUERIES
+VISITOR_THRESHOLD = 16 * BATCH_QUERIES
 HIT_THRESHOLD = 32
 CANDIDATE_THRESHOLD = 128
 _HIT_CAPACITY = HIT_THRESHOLD + 4
@@ -31,7 +31,6 @@ QUERY = StructType(
     excluded_row_id=int64,
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
-    nearest_center_score=float32,
 )
 # A query projected into the current cell.
 SLOT = StructType(
@@ -41,6 +40,8 @@ SLOT = StructType(
     bias=int32,
     term=float32,
     residual_factor=float32,
+    head_bias=int32,
+    tail_factor=float32,
     residual_low=float32,
     residual_high=float32,
     error=float32,  # of the int8 coordinates
@@ -62,11 +63,10 @@ COUNTERS = StructType(
     "Counters",
     projections=int64,
     slots=int64,
-    leaf_reads=int64,
+    head_scans=int64,
     code_bytes=int64,
     leaf_scans=int64,
     multiplications=int64,
-    hits=int64,
     refinements=int64,
     verifications=int64,
 )
@@ -76,13 +76,17 @@ WORKSPACE = StructType(
     queries=QUERY,
     center_buffers=CENTER_BUFFERS,
     center_scores=CPointer(float32),  # [query][cell of any part]
-    cell_members=CPointer(int64),  # [cell of any part][query / 64] bits; all clear between rounds
+    radii=CPointer(float32),  # [cell of any part]
+    # Bits [round parity][cell of any part][query / 64], all clear between searches.
+    cell_members=CPointer(int64),
+    active_cells=CPointer(int64),
     members=CPointer(int64),
     projection=PROJECTION,
     slots=SLOT,
     slot_points=CPointer(float32),
     slot_codes=CPointer(int8),
     slot_offsets=CPointer(int8),
+    slot_numbers=CPointer(int32),  # 0, 1, 2, ...
     group_masks=CPointer(int32),
     group_slots=CPointer(int32),
     leaf_masks=CPointer(int32),
@@ -120,18 +124,21 @@ def _allocate_workspace(width: int, column_count: int) -> Struct:
         queries=QUERY.allocate(BATCH_QUERIES),
         center_buffers=allocate_center_buffers(width),
         center_scores=allocate_aligned(BATCH_QUERIES * column_count, np.float32),
-        cell_members=allocate_aligned(column_count * BATCH_QUERIES // 64, np.int64),
-        members=allocate_aligned(BATCH_QUERIES, np.int64),
+        radii=allocate_aligned(column_count, np.float32),
+        cell_members=allocate_aligned(2 * column_count * BATCH_QUERIES // 64, np.int64),
+        active_cells=allocate_aligned(column_count, np.int64),
+        members=allocate_aligned(BATCH_QUERIES + 1, np.int64),
         projection=allocate_projection(width),
         slots=SLOT.allocate(BATCH_QUERIES),
         slot_points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
         slot_codes=allocate_aligned(BATCH_QUERIES * width, np.int8),
         slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
-        group_masks=allocate_aligned(BATCH_QUERIES, np.int32),
-        group_slots=allocate_aligned(BATCH_QUERIES + 1, np.int32),
-        leaf_masks=allocate_aligned(BATCH_QUERIES, np.int32),
+        slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),
+        group_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
+        group_slots=allocate_aligned(BATCH_QUERIES + 16, np.int32),
+        leaf_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         visits=VISIT.allocate(VISIT_THRESHOLD + BOX_LANES),
-        visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 1, np.int32),
+        visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 16, np.int32),
         hits=HIT.allocate(_HIT_CAPACITY),
         hit_products=allocate_aligned(_HIT_CAPACITY * LEAF_ROWS, np.float32),
         candidates=CANDIDATE.allocate(_CANDIDATE_CAPACITY),

@@ -16,15 +16,16 @@ import numpy as np
 from numba import njit
 from numpy.typing import ArrayLike, NDArray
 
-from refbank.coreset.sources import ArraySource, read_batches
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, search_indexes
+from refbank.search.threads import map_in_threads
 from refbank.vectors import Distances, Vectors, convert_to_rows
 
 Indices = NDArray[np.int64]
 
-DIRECT_ROW_COUNT = 1024  # subsets up to this size run the plain loop
-SUBSET_DIVISOR = 4
+DIRECT_ROW_COUNT = 512  # subsets up to this size run the plain loop
+SUBSET_DIVISOR = 8
+MIN_BATCH_SIZE, MAX_BATCH_SIZE = 512, 16384
 
 
 @dataclass(frozen=True, eq=False)
@@ -165,15 +166,19 @@ class _Selection:
         index = ExactIndex.build(
             self._vectors[centers], row_ids=centers, thread_count=self._thread_count
         )
-        for batch, vectors in read_batches(ArraySource(self._vectors), rows):
-            bounds = self._distances[rows[batch]]
-            distances, nearest = search_indexes(
-                [index], vectors, upper_bounds=bounds, thread_count=self._thread_count
-            )
+
+        def update_batch(batch: Indices) -> None:
+            bounds = self._distances[batch]
+            vectors = self._vectors.take(batch, axis=0)
+            distances, nearest = search_indexes([index], vectors, upper_bounds=bounds)
             is_nearer = distances < bounds
-            nearer_rows = rows[batch][is_nearer]
-            self._distances[nearer_rows] = distances[is_nearer]
-            self.covering_indices[nearer_rows] = nearest[is_nearer]
+            self._distances[batch[is_nearer]] = distances[is_nearer]
+            self.covering_indices[batch[is_nearer]] = nearest[is_nearer]
+
+        # Each thread gathers its own batch, which would otherwise be the serial bottleneck.
+        batch_size = min(max(len(rows) // self._thread_count + 1, MIN_BATCH_SIZE), MAX_BATCH_SIZE)
+        batches = [rows[start : start + batch_size] for start in range(0, len(rows), batch_size)]
+        map_in_threads(update_batch, batches, self._thread_count)
 
 
 @njit(nogil=True, cache=True)

@@ -159,6 +159,7 @@ def measure_workload(client, part_type, workload, options):
     report = {
         "workload": Path(workload).name,
         "worst_ratio": max(ratios),
+        "median_ratio": round(float(np.median(ratios)), 3),
         "steady_upload_share": round(float(np.mean(steady_counts)) / len(new_patches), 4),
         "total_upload_share": round(sum(upload_counts + settling_counts) / len(pooled), 4),
         "settling_upload_counts": settling_counts,

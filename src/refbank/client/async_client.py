@@ -101,7 +101,7 @@ class AsyncClient:
     async def close(self) -> None:
         for scorer in self._scorers.values():
             await scorer.close()
-        await self._connection.transport.close()
+        await self._connection.close()
 
     # Scoring
 
@@ -178,6 +178,23 @@ class AsyncClient:
 
     # Contributions
 
+    async def _request_ledger(
+        self,
+        part_type: str,
+        method: str,
+        path: str,
+        response_type: type[T],
+        timeout_seconds: float,
+        **options: Any,
+    ) -> T:
+        """Like `_request`, but go straight to the part type's storage group."""
+        started_at = time.monotonic()
+        urls = await self._connection.find_group_urls(part_type, timeout_seconds)
+        remaining_seconds = round(timeout_seconds - (time.monotonic() - started_at), 2)
+        return await self._request(
+            method, path, response_type, remaining_seconds, preferred_urls=urls, **options
+        )
+
     async def submit_contribution(
         self,
         part_type: str,
@@ -203,7 +220,8 @@ class AsyncClient:
                 f"vectors has {rows.nbytes} bytes; the limit of one contribution is "
                 f"{MAX_CONTRIBUTION_BYTES} bytes, so split it"
             )
-        return await self._request(
+        return await self._request_ledger(
+            part_type,
             "POST",
             format_path(part_type, "contributions"),
             Receipt,
@@ -217,7 +235,9 @@ class AsyncClient:
     ) -> ContributionRecord:
         """Return the ledger's record, published or not, from a quorum."""
         path = _format_contribution_path(part_type, contribution_id)
-        return await self._request("GET", path, ContributionRecord, timeout_seconds)
+        return await self._request_ledger(
+            part_type, "GET", path, ContributionRecord, timeout_seconds
+        )
 
     async def _wait_for_version(
         self,
@@ -231,8 +251,8 @@ class AsyncClient:
         while (remaining_seconds := round(deadline - time.monotonic(), 3)) > 0:
             wait_seconds = min(remaining_seconds / 2, MAX_WAIT_SECONDS)
             query = {"wait_until": event, "wait_seconds": wait_seconds}
-            record = await self._request(
-                "GET", path, ContributionRecord, remaining_seconds, query=query
+            record = await self._request_ledger(
+                part_type, "GET", path, ContributionRecord, remaining_seconds, query=query
             )
             if (version := record.get_event_version(event)) is not None:
                 manifest = await self.get_manifest(part_type, version)

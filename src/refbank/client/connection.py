@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -14,13 +15,16 @@ import msgspec
 from refbank.client.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
 from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import GROUP_URLS_HEADER
 from refbank.protocol.transport import Transport
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
-_PROBE_INTERVAL_SECONDS = 0.3
-_PROBE_TIMEOUT_SECONDS = 0.7
+_FIRST_PROBE_SECONDS = 0.3
+_MAX_PROBE_INTERVAL_SECONDS = 3.0
+_SILENCE_SECONDS = 0.7
+_UPLOAD_SILENCE_SECONDS = 3.0
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
 
@@ -45,37 +49,73 @@ class Connection:
                 f"cannot load ca_certificate={ca_certificate}: {error}"
             ) from error
         self.health = NodeHealth()
+        self._probes: dict[str, asyncio.Task[None]] = {}
+        self._answered_at: dict[str, float] = {}
+        self._group_urls: dict[str, list[str]] = {}
 
-    async def _wait_until_unresponsive(self, url: str) -> None:
-        """Return when `url` fails a probe. Hedging a busy node's upload would only add load."""
-        started_at = time.monotonic()
-        try:
-            while True:
-                elapsed_seconds = time.monotonic() - started_at
-                await asyncio.sleep(max(_PROBE_INTERVAL_SECONDS, min(elapsed_seconds, 3.0)))
-                await self.transport.request_bytes(
-                    url, "GET", "/health", timeout_seconds=_PROBE_TIMEOUT_SECONDS
-                )
-        except UnavailableError:
-            return
+    async def _probe_node(self, url: str) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self.transport.request_bytes(
+                url, "GET", "/health", timeout_seconds=_UPLOAD_SILENCE_SECONDS
+            )
+            self._answered_at[url] = time.monotonic()
+
+    async def _wait_until_silent(self, url: str, silence_seconds: float) -> None:
+        """Return when `url` has answered nothing, probes included, for `silence_seconds`.
+
+        A node that is merely busy is not hedged, since that would only add load.
+        """
+        checked_at = started_at = time.monotonic()
+        await asyncio.sleep(_FIRST_PROBE_SECONDS)
+        while True:
+            if self._answered_at.get(url, 0.0) < checked_at:
+                if url not in self._probes or self._probes[url].done():
+                    self._probes[url] = asyncio.create_task(self._probe_node(url))
+                await asyncio.wait([self._probes[url]], timeout=silence_seconds)
+                if self._answered_at.get(url, 0.0) < checked_at:
+                    return
+            checked_at = time.monotonic()
+            await asyncio.sleep(min(checked_at - started_at, _MAX_PROBE_INTERVAL_SECONDS))
+
+    async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
+        """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
+        if part_type not in self._group_urls:
+            headers, _ = await retry_until_timeout(
+                lambda: self.request_once("GET", format_path(part_type)), timeout_seconds
+            )
+            self._group_urls[part_type] = headers[GROUP_URLS_HEADER].split()
+        return self._group_urls[part_type]
 
     async def request_once(
-        self, method: str, path: str, **options: Any
+        self, method: str, path: str, *, preferred_urls: Collection[str] = (), **options: Any
     ) -> tuple[Mapping[str, str], bytes]:
-        """Try each endpoint until one answers; return the headers and the body."""
+        """Try the endpoints, `preferred_urls` first; return the first answer's headers and body."""
+        preferred = [url for url in self.endpoints if url in preferred_urls]
+        silence_seconds = _UPLOAD_SILENCE_SECONDS if "chunks" in options else _SILENCE_SECONDS
+
+        def list_urls() -> list[str]:
+            is_reachable = not all(map(self.health.is_unreachable, preferred))
+            return self.health.sort_urls(preferred if is_reachable else self.endpoints)
 
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
             async with self.transport.open_response(
                 url, method, path, timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS, **options
             ) as response:
+                self._answered_at[url] = time.monotonic()
                 return response.headers, await response.read()
 
         return await race_nodes(
             self.health,
-            lambda: self.health.sort_urls(self.endpoints),
+            list_urls,
             send_request,
-            self._wait_until_unresponsive,
+            lambda url: self._wait_until_silent(url, silence_seconds),
         )
+
+    async def close(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await asyncio.gather(*self._probes.values(), return_exceptions=True)
+        await self.transport.close()
 
     async def request_bytes(
         self, method: str, path: str, timeout_seconds: float, **options: Any

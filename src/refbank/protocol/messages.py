@@ -14,6 +14,8 @@ Text = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
 Role = Literal["admin", "station", "reader", "node"]
 
+GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
+
 DEFAULT_CAPACITY = 2_000_000
 DEFAULT_EPSILON = 0.01
 

@@ -8,7 +8,13 @@ from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import CredentialRequest, Member, PartTypeRequest, PartTypeSettings
+from refbank.protocol.messages import (
+    GROUP_URLS_HEADER,
+    CredentialRequest,
+    Member,
+    PartTypeRequest,
+    PartTypeSettings,
+)
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
@@ -43,7 +49,10 @@ class AdministrationApi:
 
     async def get_part_type(self, request: web.Request) -> web.Response:
         name = request.match_info["part_type"]
-        return create_json_response(await self._coordinator.find_part_type(name))
+        response = create_json_response(part_type := await self._coordinator.find_part_type(name))
+        group = self._node.catalog.list_group(part_type.group)
+        response.headers[GROUP_URLS_HEADER] = " ".join(member.url for member in group)
+        return response
 
     async def create_part_type(self, request: web.Request) -> web.Response:
         name, message = (

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from refbank.coreset import CoverageState, repair, repair_bank, select_greedy, sources
+from refbank.coreset import CoverageState, repair, repair_bank, select_greedy, sources, working_bank
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.testing.mixture import PROFILES, Mixture
 
@@ -97,6 +97,11 @@ def test_bank_that_is_not_full_holds_every_distinct_vector(create_bank):
     assert bank.merge([0, 1000, 0.0], [1000, -0.0]).added_vector_ids.tolist() == [0, 1]
     result = bank.merge([1, 1001, 1000])
     assert (result.coverage_radius, result.separation, result.certified_factor) == (0, 1, 1)
+
+
+def test_hash_collisions_lose_no_vector(create_bank, monkeypatch):
+    monkeypatch.setattr(working_bank, "_hash_vectors", lambda rows: rows[:, 0] % 2)
+    assert create_bank(9).merge([0, 2, 4, 4, 1, 7]).added_vector_ids.tolist() == [0, 1, 2, 4, 5]
 
 
 def test_capacity_one_has_factor_two(create_bank):

@@ -164,7 +164,10 @@ class _Selection:
         if len(rows) == 0:
             return
         index = ExactIndex.build(
-            self._vectors[centers], row_ids=centers, thread_count=self._thread_count
+            self._vectors.take(centers, axis=0),
+            row_ids=centers,
+            thread_count=self._thread_count,
+            expected_query_count=len(rows),
         )
 
         def update_batch(batch: Indices) -> None:

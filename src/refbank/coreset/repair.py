@@ -129,6 +129,15 @@ class _Repair:
         vector_ids = vector_ids[state.distances[vector_ids] > threshold]
         if len(vector_ids) == 0:
             return False
+        if len(vector_ids) <= self._capacity - bank.member_count:
+            self.round_count += 1
+            bank.insert_distinct(vector_ids)
+        else:
+            self._insert_farthest(vector_ids, threshold)
+        return True
+
+    def _insert_farthest(self, vector_ids: VectorIds, threshold: float) -> None:
+        bank, state = self._bank, self._bank.state
         candidate_limit = max(self._capacity, MIN_CANDIDATE_LIMIT)
         vector_ids = vector_ids[find_largest(state.distances[vector_ids], candidate_limit)]
         greedy = extend_greedy(
@@ -153,7 +162,6 @@ class _Repair:
         bank.record_exact_distances(
             vector_ids[is_exact], covering_ids[is_exact], greedy.distances[is_exact]
         )
-        return True
 
     def _insert_prefix(
         self, vector_ids: VectorIds, covering_ids: VectorIds, distances: Distances

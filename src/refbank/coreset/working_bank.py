@@ -12,7 +12,7 @@ from refbank.coreset.sources import VectorSource, read_all_vectors, read_batches
 from refbank.coreset.state import COVERED, MEMBER, RETRACTED, CoverageState
 from refbank.errors import RefbankError
 from refbank.search import ExactIndex, search_indexes
-from refbank.vectors import Distances, VectorIds
+from refbank.vectors import Distances, VectorIds, Vectors
 
 NEVER_SCORED = -1
 SEGMENT_SIZE_RATIO = 4  # an added segment absorbs its successors until it is this much larger
@@ -106,6 +106,18 @@ class WorkingBank:
             _Segment(np.sort(vector_ids), self._epoch, None, np.empty(0, np.int64))
         )
 
+    def insert_distinct(self, vector_ids: VectorIds) -> None:
+        """Insert the first of each group of equal hashes among the ascending `vector_ids`.
+
+        Their distances must be exact and positive. The others stay COVERED, so a hash collision
+        only postpones an insertion.
+        """
+        batches = read_batches(self.source, vector_ids)
+        hashes = np.concatenate([_hash_vectors(vectors) for _, vectors in batches])
+        ids = vector_ids[np.sort(np.unique(hashes, return_index=True)[1])]
+        self.insert_members(ids, self.state.covering_ids[ids], self.state.distances[ids])
+        self._search_segments(ids, self._segments[-1:], excludes_self=True)
+
     def remove_vectors(self, vector_ids: VectorIds, status: int) -> None:
         """Give `vector_ids` a new `status`, and reset every distance that depended on them."""
         state = self.state
@@ -168,3 +180,10 @@ class WorkingBank:
             segment.index = segment.index.update(no_vectors, no_ids, segment.removed_ids)
         segment.removed_ids = no_ids
         return segment.index
+
+
+def _hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:
+    """Return equal hashes for rows at distance 0. Adding 0.0 turns -0.0 into 0.0."""
+    weights = np.random.default_rng(0).integers(1 << 63, size=vectors.shape[1], dtype=np.uint64)
+    hashes: NDArray[np.uint64] = np.einsum("ij,j->i", (vectors + 0.0).view(np.uint32), weights)
+    return hashes

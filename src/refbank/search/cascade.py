@@ -50,7 +50,7 @@ from refbank.search.workspace import BATCH_QUERIES, SEARCH
 
 MEMBER_WORDS = BATCH_QUERIES // 64
 # In a large chunk, leaves within this fraction of the squared bound are scanned first.
-NEAR_LEAF_FRACTION = np.float32(0.1)
+NEAR_LEAF_FRACTION = np.float32(0.005)
 MIN_TWO_PASS_LEAVES = 256
 
 
@@ -151,22 +151,24 @@ def _add_members(
 @compile_inline
 def _select_cells(
     search: StructPointer, members: Pointer, query_index: int, reach: np.float32
-) -> None:
-    """Add the query to the cells that are not taken and whose ball is within `reach`."""
-    scores = search.workspace.center_scores + query_index * search.column_count
+) -> bool:
+    """Add the query to each untaken cell whose ball is within `reach`; return whether any is."""
+    scores, masks = search.workspace.center_scores + query_index * search.column_count, 0
     for column in range(0, search.column_count, LEAF_ROWS):
         reaches = load_vector(search.workspace.radii + column, LEAF_ROWS) + reach
         mask = compare_at_most(load_vector(scores + column, LEAF_ROWS), reaches * reaches)
         _add_members(members, query_index, scores, column, mask)
+        masks |= mask
+    return masks != 0
 
 
 @compile_function
 def _score_cells(search: StructPointer, first_round: Pointer, second_round: Pointer) -> None:
     """Compute all center scores, and choose the cells of the first two rounds.
 
-    The first round has each query's nearest cell if its ball contains the query. The second has
-    the other balls that contain it, and the nearest cell otherwise. Nearly every query then has
-    its final bound before the third round tests all remaining cells against it.
+    The second round has the balls that contain the query. The first has its nearest cell, unless
+    only other balls contain it. Nearly every query then has its final bound before the third
+    round tests all remaining cells against it.
     """
     workspace, column_count = search.workspace, search.column_count
     buffers = workspace.center_buffers
@@ -185,8 +187,10 @@ def _score_cells(search: StructPointer, first_round: Pointer, second_round: Poin
             scores = workspace.center_scores + index * column_count
             column = find_minimum_index(scores, column_count)
             is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
-            _add_members(first_round if is_inside else second_round, index, scores, column, 1)
-            _select_cells(search, second_round, index, ZERO)
+            scores[column] = INFINITY
+            is_contained = _select_cells(search, second_round, index, ZERO)
+            members = second_round if is_contained and not is_inside else first_round
+            _add_members(members, index, scores, column, 1)
 
 
 @compile_function

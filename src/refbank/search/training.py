@@ -28,9 +28,9 @@ PROBE_COUNT = 24
 PROBE_NEIGHBOR = 8  # Queries are assumed to be as far from the bank as this neighbor in a sample.
 TYPICAL_QUANTILE = 0.8
 # The cost of refining one candidate, in units of scanning one code byte of one row.
-REFINEMENT_COST = 3000
+REFINEMENT_COST = 8000
 # The share of leaves that is assumed to pass the scan of the head axes.
-HEAD_PASS_FRACTION = 0.25
+HEAD_PASS_FRACTION = 0.1
 # Build costs, in units of comparing one query with one row in full.
 CLUSTERING_COST_PER_ROW = 6000
 BASIS_COST = 4e6
@@ -110,9 +110,12 @@ def _link_clusters(centers: Vectors, radii: Matrix) -> Indices:
     offsets = centers.astype(np.float64) - np.median(centers, axis=0)
     norms = _compute_squared_norms(offsets)
     distances = norms[:, None] + norms - 2 * offsets @ offsets.T
-    # A cluster without a radius takes that of the nearest cluster with one.
-    radii = radii[np.where(np.isnan(radii), np.inf, distances).argmin(axis=1)]
     links = distances <= np.square(LINK_RATIO * np.minimum(radii[:, None], radii))
+    # A cluster too small to have a radius usually holds the outermost rows of its neighbor.
+    small = np.flatnonzero(np.isnan(radii))
+    neighbors = np.where(np.isnan(radii), np.inf, distances[small]).argmin(axis=1)
+    is_near = distances[small, neighbors] <= np.square(2 * LINK_RATIO * radii[neighbors])
+    links[small, neighbors] = links[neighbors, small] = is_near
     components = np.full(len(centers), -1)
     for cluster in range(len(centers)):
         frontier = np.array([cluster] if components[cluster] < 0 else [], np.int64)
@@ -182,7 +185,7 @@ def _fit_cell(vectors: Vectors, row_indices: Indices, query_count: float) -> Cel
     if not has_basis:
         return CellModel(center, None, unit, 0)
 
-    filtered_costs = HEAD_AXES + PANEL_AXES + HEAD_PASS_FRACTION * ranks
+    filtered_costs = HEAD_AXES + PANEL_AXES / 2 + HEAD_PASS_FRACTION * ranks
     scan_costs = (
         np.where(ranks < MIN_FILTERED_RANK, ranks, filtered_costs) + (rank_cost - 1) * ranks
     )

@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from refbank import Client
-from refbank.errors import UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.testing import LocalCluster
 
@@ -161,7 +161,11 @@ def test_commands_move_the_bank_to_entirely_new_nodes(tmp_path, metadata):
             run_command("down", "-d", tmp_path)
 
 
-def test_recovery_from_an_old_survivor_reissues_no_version_number(tmp_path):
+@pytest.mark.parametrize("returns_before_publication", [True, False])
+def test_recovery_from_an_old_survivor_reissues_no_version_number(
+    tmp_path, returns_before_publication
+):
+    """Node 2 is down during the recovery, and returns with the versions that it gave up."""
     with LocalCluster(tmp_path, 3, "etcd") as cluster:
         client, config_path = cluster.create_client(), cluster.get_config_path(0)
         publish_vectors(client, 1)
@@ -172,19 +176,26 @@ def test_recovery_from_an_old_survivor_reissues_no_version_number(tmp_path):
         cluster.stop_node(0)
         assert publish_vectors(client, 2) == 2
         assert publish_vectors(client, 2, "b") == 1
+        lost_ids = {name: submit_vectors(client, 2, name).contribution_id for name in "ab"}
         run_command("recover", "-c", config_path, "--yes", expected_error="has a quorum")
         wipe_node(cluster, 1)
         cluster.kill_node(2)
 
         report = run_command("recover", "-c", config_path, "--yes")
         assert report["versions"] == {"a": 1} and report["has_old_store"]
-        wipe_node(cluster, 2)
-        for index in range(3):
+        for index in range(3 if returns_before_publication else 2):
             cluster.start_node(index)
         cluster.wait_until_ready()
         client = cluster.create_client()
+        endpoint = cluster.endpoints[2 if returns_before_publication else 0]
+        with Client([endpoint], cluster.admin_token) as node_client:
+            for name, contribution_id in lost_ids.items():
+                with pytest.raises(NotFoundError):
+                    node_client.get_contribution(name, contribution_id)
         assert publish_vectors(client, 3) == publish_vectors(client, 3, "b") == report["epoch"]
         assert client.list_credentials() == [credential]
+        cluster.start_node(2)
+        cluster.wait_until_ready()
         wait_until_admitted(client)
         cluster.kill_node(0)
         assert publish_vectors(client, 2) == report["epoch"] + 1

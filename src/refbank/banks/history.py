@@ -129,6 +129,13 @@ class History:
             self._station_indices[station_id] = len(self._station_indices)
         self._versions.append(frame.digests)
 
+    def discard_versions(self) -> None:
+        """Empty the index, after a disaster recovery has dropped the end of the chain."""
+        with self._lock:
+            self.path.unlink(missing_ok=True)
+            self._versions, self._station_indices, self._log_size = [], {}, 0
+            self._table = self._buffer = np.empty(0, CONTRIBUTION_DTYPE)
+
     def create_extension(
         self, entries: Sequence[LedgerEntry], version: int
     ) -> tuple[ContributionTable, list[str]]:

@@ -11,12 +11,10 @@ from collections.abc import Mapping
 
 import msgspec
 
-from refbank.errors import RefbankError
-
 MAX_BOOT_COUNT = 16
 
 
-class StaleDiskError(RefbankError):
+class StaleDiskError(Exception):
     """The data directory is empty, old or corrupt; the node must catch up before it votes."""
 
 

@@ -6,7 +6,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
-from refbank.errors import UnavailableError
+from refbank.errors import RefbankError
 from refbank.server.concurrency import log_failure
 
 T = TypeVar("T")
@@ -20,7 +20,7 @@ async def retry_until_available(activity: str, step: Callable[[], Awaitable[T]])
     while True:
         try:
             return await step()
-        except (UnavailableError, OSError) as error:
+        except (RefbankError, OSError) as error:
             if str(error) != last_message:
                 log_failure(activity, error)
             last_message = str(error)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections.abc import Iterable, Sequence
 
@@ -27,6 +28,9 @@ from refbank.storage.blobs import MissingBlobError
 
 RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
+
+
+logger = logging.getLogger(__name__)
 
 
 class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,8 +103,22 @@ class Archive:
 
     # The chain of committed versions
 
+    def _discard_lost_versions(self, version: int, next_version: int) -> None:
+        """Empty the history index if it ends between two consecutive versions of the chain.
+
+        It then holds versions that a disaster recovery gave up while this node was unreachable.
+        """
+        if version < self.version < next_version:
+            logger.warning("version=%d of part_type=%s was lost", self.version, self.name)
+            self.store.history.discard_versions()
+            self.version = self._repaired_version = 0
+
     async def catch_up(self, head: Head | None) -> None:
         """Extend the history index to `head`, or beyond."""
+        if head is not None:
+            self._discard_lost_versions(head.version, head.next_version)
+        elif self.name not in self._catalog.heads:
+            self._discard_lost_versions(0, self._catalog.position[0])
         if head is None or head.version <= self.version:
             return
         async with self._catch_up_lock:
@@ -108,10 +126,14 @@ class Archive:
             digest: str | None = head.digest
             while digest is not None:
                 manifest = await self.read_manifest(digest)
+                if missing:
+                    self._discard_lost_versions(manifest.version, missing[-1].version)
                 if manifest.version <= self.version:
                     break
                 missing.append(manifest)
                 digest = manifest.previous_digest
+            else:
+                self._discard_lost_versions(0, missing[-1].version)
             await self.fetcher.fetch_blobs([manifest.ledger for manifest in missing])
             for manifest in reversed(missing):
                 await self.fetcher.read_locally(self.store.append_version, manifest)

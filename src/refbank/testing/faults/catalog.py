@@ -66,6 +66,8 @@ _NETWORK_FAULTS: list[Fault] = [
 ]
 _MOUNTED_DISK_FAULTS: list[Fault] = [
     disk_faults.fill_minority_disks,
+    disk_faults.fill_replica_disks,
+    disk_faults.block_replica_disks,
     disk_faults.fill_all_disks,
     disk_faults.slow_disks,
     disk_faults.cut_minority_power,

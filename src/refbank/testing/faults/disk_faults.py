@@ -208,11 +208,20 @@ def _keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
             disk.release_free_space()
 
 
-def fill_minority_disks(testbed: FaultTestbed) -> None:
-    with _keep_disks_full([testbed.get_disk(index) for index in testbed.choose_minority()]):
+def _publish_with_full_disks(testbed: FaultTestbed, indices: Sequence[int]) -> None:
+    with _keep_disks_full([testbed.get_disk(index) for index in indices]):
         testbed.expect_publishing()
         testbed.sleep_randomly(5.0)
         testbed.expect_publishing()
+
+
+def fill_minority_disks(testbed: FaultTestbed) -> None:
+    _publish_with_full_disks(testbed, testbed.choose_minority())
+
+
+def fill_replica_disks(testbed: FaultTestbed) -> None:
+    """Fill the disks of a shard's replicas, so that only other nodes can load new versions."""
+    _publish_with_full_disks(testbed, targets.find_replicas(testbed))
 
 
 def fill_all_disks(testbed: FaultTestbed) -> None:
@@ -226,6 +235,16 @@ def fill_all_disks(testbed: FaultTestbed) -> None:
         testbed.start_nodes(restarted)
         testbed.expect_serving()
     testbed.expect_publishing()
+
+
+def block_replica_disks(testbed: FaultTestbed) -> None:
+    """Writes to the disks of a shard's replicas hang, while those nodes answer heartbeats."""
+    with contextlib.ExitStack() as stack:
+        for disk in map(testbed.get_disk, targets.find_replicas(testbed)):
+            disk.block_writes()
+            stack.callback(disk.unblock_writes)
+        testbed.expect_publishing()
+        testbed.expect_publishing()
 
 
 def slow_disks(testbed: FaultTestbed) -> None:

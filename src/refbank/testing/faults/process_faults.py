@@ -211,6 +211,7 @@ def jump_clocks(testbed: FaultTestbed) -> None:
                 "FAKETIME_TIMESTAMP_FILE": str(path),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",  # Otherwise waits for the GIL spin.
             }
         testbed.start_nodes(indices)
         testbed.node_environments.clear()

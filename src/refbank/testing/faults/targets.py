@@ -15,6 +15,7 @@ import psutil
 
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.testing.faults import audit
+from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.testbed import FaultTestbed
 
 _TRIGGER_TIMEOUT_SECONDS = 90.0
@@ -79,3 +80,14 @@ def find_etcd_leader(testbed: FaultTestbed) -> int:
     audit.wait_until_resolved("recovery", list_problems)
     logger.info("node-%d is the etcd leader", leaders[0])
     return leaders[0]
+
+
+def find_replicas(testbed: FaultTestbed) -> list[int]:
+    """Return up to a minority of the nodes that hold the first shard of some part type."""
+    name = testbed.rng.choice(PART_TYPES).name
+    with audit.require_success("recovery", "reading the status"):
+        nodes = testbed.client.get_status().nodes
+    holder_ids = {node.member.node_id for node in nodes if 0 in node.loaded_shards.get(name, ())}
+    holders = [index for index in testbed.voters if f"node-{index}" in holder_ids]
+    logger.info("nodes %s hold shard 0 of part_type=%s", holders, name)
+    return testbed.rng.sample(holders, min(len(holders), (len(testbed.voters) - 1) // 2))

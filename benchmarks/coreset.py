@@ -40,6 +40,12 @@ SECTIONS = {
     "cost": (
         sections.measure_cost,
         list(PROFILES),
+        (50_000, 100, [100]),
+        (FULL_CAPACITY, 4000, [4000]),
+    ),
+    "large-contributions": (
+        sections.measure_cost,
+        ["clustered"],
         (50_000, 100, [100, 1000]),
         (FULL_CAPACITY, 4000, [4000, 40_000]),
     ),

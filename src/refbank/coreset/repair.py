@@ -218,18 +218,20 @@ def _find_closest_members(bank: WorkingBank, count: int) -> VectorIds:
     """
     distances = bank.state.distances
     member_ids = bank.state.get_member_ids()
+    window_size = max(count, FIRST_RESCORE_COUNT)
     while True:
-        closest = member_ids[find_largest(-distances[member_ids], count)]
-        closest = closest[np.argsort(distances[closest], kind="stable")]
-        is_stale = bank.find_missing_covers(closest)
-        if not is_stale.any():
-            return closest
-        bank.rescore_members(np.sort(closest[is_stale]))
+        window = member_ids[find_largest(-distances[member_ids], window_size)]
+        window = window[np.argsort(distances[window], kind="stable")]
+        is_stale = bank.find_missing_covers(window)
+        if not is_stale[:count].any():
+            return window[:count]
+        bank.rescore_members(np.sort(window[is_stale]))
+        window_size *= 2
 
 
 def _compute_separation(bank: WorkingBank) -> float:
     """Return the exact least distance between two members; infinity with fewer than 2."""
-    closest = _find_closest_members(bank, FIRST_RESCORE_COUNT)
+    closest = _find_closest_members(bank, 1)
     return float(bank.state.distances[closest].min(initial=np.inf))
 
 

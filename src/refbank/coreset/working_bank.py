@@ -75,8 +75,8 @@ class WorkingBank:
 
     def find_members(self, vector_ids: VectorIds) -> NDArray[np.bool_]:
         """Return which of `vector_ids`, which may be out of range, are bank rows."""
-        is_member = np.concatenate([[False], self.state.statuses == MEMBER, [False]])
-        return is_member.take(vector_ids + 1, mode="clip")
+        is_member: NDArray[np.bool_] = self.state.statuses.take(vector_ids, mode="clip") == MEMBER
+        return is_member & (vector_ids >= 0) & (vector_ids < self.state.vector_count)
 
     def find_missing_covers(self, vector_ids: VectorIds | slice) -> NDArray[np.bool_]:
         """Return which of `vector_ids` record a covering row that has left the bank."""

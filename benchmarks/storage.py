@@ -14,6 +14,7 @@ import typer
 
 from refbank.banks.contributions import compute_vectors_digest
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors
+from refbank.banks.layout import train_router
 from refbank.banks.merging import build_draft, run_merge_task
 from refbank.banks.row_changes import read_row_changes
 from refbank.banks.shards import load_shard
@@ -23,7 +24,6 @@ from refbank.banks.verify import verify_version
 from refbank.protocol.ledger import Contribution, Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
-from refbank.protocol.routing import Router
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.testing.mixture import PROFILES, Mixture
 from refbank.vectors import Vectors
@@ -229,7 +229,7 @@ def measure_routing(
             )
             patches = np.concatenate([mixture.sample_image(i, 1) for i in range(5)])
         for shard_count in (4, 16):
-            router, train_seconds = time_call(Router.train, rows, shard_count)
+            router, train_seconds = time_call(train_router, rows, shard_count, thread_count)
             shards = router.assign_shards(rows)
             (home_shards, bounds), seconds = time_call(router.route_patches, patches)
             distances = np.empty(len(patches))

@@ -3,6 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from refbank.banks.layout import train_router
 from refbank.errors import InvalidInputError
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.protocol.routing import Router
@@ -15,7 +16,7 @@ from refbank.testing.mixture import Mixture
     dimension=st.sampled_from([1, 2, 3, 17, 256]),
     training_count=st.sampled_from([0, 1, 3, 40, 300]),
     shard_count=st.integers(1, 7),
-    scale=st.sampled_from([1e-30, 1e-12, 1.0, 1e6, 1e15]),
+    scale=st.sampled_from([1e-42, 1e-20, 1e-12, 1.0, 1e6, 1e15]),
     offset=st.sampled_from([0.0, 1e6]),
     is_lattice=st.booleans(),
     has_outlier=st.booleans(),
@@ -44,6 +45,15 @@ def test_shards_are_balanced_and_bounds_exclude_most_of_them():
     distances = np.array([np.linalg.norm(rows - patch, axis=1).min() for patch in patches])
     assert (router.route_patches(patches)[1] <= distances[:, None]).sum(axis=1).mean() < 2.5
     assert router.route_patches(patches[:0])[1].shape == (0, 5)
+
+
+def test_no_shard_boundary_cuts_a_separate_cluster():
+    rng = np.random.default_rng(0)
+    labels = rng.choice(40, 40_000, p=(weights := 1 / np.arange(5, 45)) / weights.sum())
+    rows = 5 * rng.standard_normal((40, 64))[labels] + rng.standard_normal((len(labels), 64))
+    shards = train_router(rows := rows.astype(np.float32), 4, 1).assign_shards(rows)
+    assert np.bincount(shards).max() < 1.3 * len(rows) / 4
+    assert sum(len(set(shards[labels == label])) > 1 for label in range(40)) <= 3
 
 
 @pytest.mark.parametrize(

@@ -11,8 +11,9 @@ from refbank.banks.row_changes import subtract_ids
 from refbank.banks.shards import LoadedShard, combine_deltas, write_base, write_delta
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
-from refbank.protocol.routing import TRAINING_ROW_COUNT, Router
+from refbank.protocol.routing import Router
 from refbank.search import ExactIndex
+from refbank.search.training import train_partition
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
@@ -20,9 +21,9 @@ from refbank.vectors import VectorIds, Vectors
 MAX_CHANGED_FRACTION = 0.25  # of a shard's base; above it, one shard per draft is indexed again
 MAX_DELTA_COUNT = 32  # above it, a shard's deltas are combined into one
 MAX_IMBALANCE = 1.5  # the largest shard's row count over the mean
-MAX_ROUTER_GROWTH = 8  # the bank's row count over the count that the router was trained on
 
 _ASSIGNMENT_ROW_COUNT = 2**16
+_SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,17 @@ class BankLayout:
     router_row_count: int
     router_change_count: int
     shards: tuple[ShardLayout, ...]
+
+
+def train_router(vectors: Vectors, shard_count: int, thread_count: int) -> Router:
+    """Return a router that keeps each cluster that the search index finds in one shard.
+
+    The fragments of a cut cluster are too small for an index to model, and every query scans them.
+    """
+    centers = None
+    if shard_count > 1 and len(vectors):
+        centers = train_partition(vectors, np.inf, thread_count)[0].centers[:, : vectors.shape[1]]
+    return Router.train(vectors, shard_count, thread_count, centers)
 
 
 class LayoutWriter:
@@ -75,9 +87,10 @@ class LayoutWriter:
 
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
-        sample_ids = np.random.default_rng(0).permutation(row_ids)[:TRAINING_ROW_COUNT]
-        router = Router.train(
-            self._read_vectors(sample_ids), self._part_type.shard_count, self._thread_count
+        sample_size = _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256)
+        sample_ids = np.random.default_rng(0).permutation(row_ids)[:sample_size]
+        router = train_router(
+            self._read_vectors(np.sort(sample_ids)), self._part_type.shard_count, self._thread_count
         )
         shard_ids = self._split_rows(router, row_ids)
         shards = tuple(map(self._index_shard, shard_ids))
@@ -90,13 +103,13 @@ class LayoutWriter:
         added_ids = subtract_ids(row_ids, np.sort(np.concatenate(base_shard_ids)))
         removed = [subtract_ids(ids, row_ids) for ids in base_shard_ids]
         change_count = base.router_change_count + len(added_ids) + sum(map(len, removed))
-        if len(row_ids) > MAX_ROUTER_GROWTH * base.router_row_count:
+        if change_count > base.router_row_count:
             return self.create_layout(row_ids)
         added = self._split_rows(Router.decode(self._blobs.read(base.router)), added_ids)
         added_counts, removed_counts = (np.array([*map(len, ids)]) for ids in (added, removed))
         row_counts = [shard.row_count for shard in base.shards] + added_counts - removed_counts
         # The second condition bounds the cost when no router can balance the rows.
-        if row_counts.max() > MAX_IMBALANCE * row_counts.mean() and change_count > len(row_ids) / 2:
+        if row_counts.max() > MAX_IMBALANCE * row_counts.mean() and change_count > len(row_ids) / 4:
             return self.create_layout(row_ids)
 
         changed_counts = [s.changed_row_count for s in base.shards] + added_counts + removed_counts

@@ -1,11 +1,12 @@
 """The router: a Voronoi partition of feature space whose cells are grouped into shards.
 
 With x measured from the router's origin, the score of the cell with center c is
-f_c(x) = |c|^2 - 2 x.c, and a row belongs to the cell with the least computed score. Let C be the
-largest |c|. The computed difference of two scores errs by at most e(|x|) = g C (C + 2 |x|), where
-g = 8 (dimension + 4) 2**-53. For a row x in cell a at distance t from a patch q, and any cell h,
+f_c(x) = |c|^2 - 2 x.c, and a row belongs to the cell with the least computed score. A float32
+score errs by at most e_c(|x|) = g |c| (|c| + 2 |x|) + u, where g = 2 (dimension + 4) 2**-24 and u
+covers underflow. For a row x in cell a at distance t from a patch q, and any cell h,
 
-    f_a(q) - f_h(q) = f_a(x) - f_h(x) + 2 (x - q).(c_a - c_h) <= e(|q| + t) + 2 t |c_a - c_h|.
+    f_a(q) - f_h(q) = f_a(x) - f_h(x) + 2 (x - q).(c_a - c_h)
+                   <= e_a(|q| + t) + e_h(|q| + t) + 2 t |c_a - c_h|.
 
 Solving for t gives the lower bound. It needs no statistics of the rows, so it holds for every
 version that uses the router.
@@ -13,6 +14,7 @@ version that uses the router.
 
 from __future__ import annotations
 
+import functools
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -22,33 +24,36 @@ from refbank.errors import InvalidInputError
 from refbank.protocol.limits import MAX_SHARD_COUNT
 from refbank.protocol.manifests import check_format_version
 from refbank.protocol.npy import decode_array, encode_array
-from refbank.vectors import Distances, Vectors
+from refbank.vectors import MAX_MAGNITUDE, Distances, Vectors
 
 ROUTER_FORMAT_VERSION = 1
-TRAINING_ROW_COUNT = 32_768  # `train` uses at most this many rows
 
-_CELLS_PER_SHARD = 32
-_MAX_CELL_COUNT = 1024
+_TRAINING_ROW_COUNT = 65_536
+_CELLS_PER_SHARD = 32  # the granularity to which a large cell is split
+_MAX_CELL_COUNT = 4096
 _MIN_ROWS_PER_CELL = 8
-_ITERATION_COUNT = 6
-_BLOCK_ROW_COUNT = 2048
+_ITERATION_COUNT = 4
+_BLOCK_ROW_COUNT = 1024
+_UNDERFLOW_ERROR = 2.0**-110
 
-Matrix = NDArray[np.float64]
 Indices = NDArray[np.int64]
 
 
-def _compute_scores(points: Matrix, centers: Matrix) -> Matrix:
-    scores: Matrix = points @ (-2.0 * centers).T
-    scores += np.square(centers).sum(axis=1)
-    return scores
+def _compute_squared_norms(rows: Vectors) -> Distances:
+    squared_norms: Distances = np.einsum("ij,ij->i", rows, rows, dtype=np.float64)
+    return squared_norms
 
 
-def _assign_cells(vectors: Vectors, origin: Matrix, centers: Matrix, thread_count: int) -> Indices:
+def _assign_cells(
+    vectors: Vectors, origin: Vectors, centers: Vectors, thread_count: int
+) -> Indices:
     cells = np.zeros(len(vectors), np.int64)
+    weights, terms = -2 * centers.T, _compute_squared_norms(centers).astype(np.float32)
 
     def assign_block(start: int) -> None:
         block = slice(start, start + _BLOCK_ROW_COUNT)
-        cells[block] = _compute_scores(vectors[block] - origin, centers).argmin(axis=1)
+        scores = (vectors[block] - origin) @ weights
+        cells[block] = np.add(scores, terms, out=scores).argmin(axis=1)
 
     if len(centers) > 1:
         with ThreadPoolExecutor(thread_count) as executor:
@@ -56,12 +61,21 @@ def _assign_cells(vectors: Vectors, origin: Matrix, centers: Matrix, thread_coun
     return cells
 
 
-def _group_cells(centers: Matrix, sizes: Indices, shard_count: int) -> Indices:
+def _run_kmeans(rows: Vectors, origin: Vectors, cell_count: int, thread_count: int) -> Vectors:
+    """Return at most `cell_count` centers of the shuffled `rows`, relative to `origin`."""
+    centers: Vectors = rows[:cell_count] - origin
+    for _ in range(_ITERATION_COUNT):
+        cells = _assign_cells(rows, origin, centers, thread_count)
+        centers = np.array([(rows[cells == i] - origin).mean(axis=0) for i in np.unique(cells)])
+    return centers
+
+
+def _group_cells(centers: Vectors, sizes: Indices, shard_count: int) -> Indices:
     """Return each cell's shard, by recursive balanced cuts across the principal axis."""
     shards = np.zeros(len(centers), np.int64)
     if shard_count == 1 or len(centers) <= 1:
         return shards
-    centered = centers - centers.mean(axis=0)
+    centered = centers - centers.mean(axis=0, dtype=np.float64)
     order = np.argsort(np.linalg.svd(centered, full_matrices=False)[0][:, 0], kind="stable")
     left_count = shard_count // 2
     imbalances = np.abs(np.cumsum(sizes[order])[:-1] - sizes.sum() * left_count / shard_count)
@@ -75,47 +89,61 @@ def _group_cells(centers: Matrix, sizes: Indices, shard_count: int) -> Indices:
 
 class Router:
     def __init__(
-        self, origin: Matrix, centers: Matrix, cell_shards: Indices, shard_count: int
+        self, origin: Vectors, centers: Vectors, cell_shards: Indices, shard_count: int
     ) -> None:
         """`centers` are relative to `origin`, and `cell_shards` is ascending."""
         self.shard_count = shard_count
         self._origin, self._centers, self._cell_shards = origin, centers, cell_shards
         self._used_shards, self._first_cells = np.unique(cell_shards, return_index=True)
-        squared_norms = np.square(centers).sum(axis=1)
-        self._max_norm = float(np.sqrt(squared_norms.max()))
-        self._error_scale = 8 * (len(origin) + 4) * 2.0**-53 * self._max_norm  # g C
-        squared_gaps = _compute_scores(centers, centers) + squared_norms[:, None]
-        gaps = np.sqrt(np.maximum(squared_gaps, 0) + 4 * self._error_scale * self._max_norm)
-        # The factor also covers the rounding of the distances that the bounds are compared with.
-        self._inverse_slopes = (1 - 1e-6) / np.maximum(2 * (gaps + self._error_scale), 1e-100)
+
+    @functools.cached_property
+    def _bound_terms(self) -> tuple[Vectors, Distances, Vectors]:
+        """The score matrix, g |c| of each cell, and the reciprocal slope in t of each pair."""
+        centers, squared_norms = self._centers, _compute_squared_norms(self._centers)
+        error_scales = 2 * (len(self._origin) + 4) * 2.0**-24 * np.sqrt(squared_norms) + 2.0**-120
+        wide_centers = centers.astype(np.float64)
+        sums = squared_norms[:, None] + squared_norms
+        gaps = np.sqrt((1 + 1e-11) * sums - 2 * wide_centers @ wide_centers.T)
+        slopes = np.maximum(2 * (gaps + error_scales[:, None] + error_scales), 2.0**-50)
+        # The factor covers the remaining roundings, and those of the compared distances.
+        return -2 * centers.T, error_scales, ((1 - 1e-5) / slopes).astype(np.float32)
 
     @classmethod
-    def train(cls, vectors: Vectors, shard_count: int, thread_count: int = 1) -> Router:
-        """Run k-means on a sample of `vectors`, which may be empty, and group the cells."""
-        rng = np.random.default_rng(0)
-        sample = vectors[rng.permutation(len(vectors))[:TRAINING_ROW_COUNT]]
+    def train(
+        cls,
+        vectors: Vectors,
+        shard_count: int,
+        thread_count: int = 1,
+        cluster_centers: Vectors | None = None,
+    ) -> Router:
+        """Return a balanced router for `vectors`, which may be empty.
+
+        Each of `cluster_centers` gets one cell, so that no shard boundary cuts its cluster. Only
+        a cell with more than half a shard's rows is split, by k-means.
+        """
+        sample = vectors[np.random.default_rng(0).permutation(len(vectors))[:_TRAINING_ROW_COUNT]]
+        centers = np.zeros((1, vectors.shape[1]), np.float32)
         if shard_count == 1 or len(sample) == 0:
-            origin = np.zeros(vectors.shape[1])
-            return cls(origin, origin[None], np.zeros(1, np.int64), shard_count)
-        origin = np.median(sample[:1001], axis=0).astype(np.float64)
-        cell_count = min(
-            _CELLS_PER_SHARD * shard_count, _MAX_CELL_COUNT, len(sample) // _MIN_ROWS_PER_CELL
-        )
-        centers = sample[: max(cell_count, shard_count)] - origin
-        for _ in range(_ITERATION_COUNT):
+            return cls(centers[0], centers, np.zeros(1, np.int64), shard_count)
+        origin = np.median(sample[:1001], axis=0)
+        if cluster_centers is not None:
+            centers = cluster_centers[: _MAX_CELL_COUNT * 3 // 4] - origin
+        cells = _assign_cells(sample, origin, centers, thread_count)
+        is_large = np.bincount(cells, minlength=len(centers)) > len(sample) / (2 * shard_count)
+        if len(rows := sample[is_large[cells]]):
+            cell_count = min(_CELLS_PER_SHARD * shard_count, _MAX_CELL_COUNT // 4)
+            cell_count = min(cell_count * len(rows) // len(sample), len(rows) // _MIN_ROWS_PER_CELL)
+            parts = _run_kmeans(rows, origin, max(cell_count, shard_count), thread_count)
+            centers = np.concatenate([centers[~is_large], parts])
             cells = _assign_cells(sample, origin, centers, thread_count)
-            _, sizes = np.unique(cells, return_counts=True)
-            members = np.split(np.argsort(cells, kind="stable"), np.cumsum(sizes)[:-1])
-            centers = np.array([sample[rows].mean(axis=0, dtype=np.float64) for rows in members])
-            centers -= origin
-        shards = _group_cells(centers, sizes, shard_count)
+        shards = _group_cells(centers, np.bincount(cells, minlength=len(centers)), shard_count)
         order = np.argsort(shards, kind="stable")
         return cls(origin, centers[order], shards[order], shard_count)
 
     def encode(self) -> list[bytes | memoryview]:
-        """Return a float64 `.npy` matrix. Row 0 is (format version, shard count, origin), and
+        """Return a float32 `.npy` matrix. Row 0 is (format version, shard count, origin), and
         each further row is (0, shard, center)."""
-        matrix = np.zeros((1 + len(self._centers), 2 + len(self._origin)), "<f8")
+        matrix = np.zeros((1 + len(self._centers), 2 + len(self._origin)), "<f4")
         matrix[0, :2], matrix[0, 2:] = (ROUTER_FORMAT_VERSION, self.shard_count), self._origin
         matrix[1:, 1], matrix[1:, 2:] = self._cell_shards, self._centers
         return encode_array(matrix)
@@ -124,15 +152,15 @@ class Router:
     def decode(cls, body: bytes | memoryview) -> Router:
         matrix = decode_array(body, "the router")
         if not (
-            matrix.dtype == "<f8"
+            matrix.dtype == "<f4"
             and matrix.ndim == 2
             and 2 <= len(matrix) <= _MAX_CELL_COUNT + 1
             and matrix.shape[1] >= 3
-            and np.abs(matrix).max() < 1e18
+            and np.abs(matrix).max() <= 2.01 * MAX_MAGNITUDE
         ):
             raise InvalidInputError(
                 f"the router has shape {matrix.shape} and dtype {matrix.dtype}; expected a finite "
-                "float64 matrix of shape (1 + cell_count, 2 + dimension)"
+                "float32 matrix of shape (1 + cell_count, 2 + dimension)"
             )
         check_format_version(int(matrix[0, 0]), ROUTER_FORMAT_VERSION, "the router")
         shard_count, shards = int(matrix[0, 1]), matrix[1:, 1].astype(np.int64)
@@ -149,17 +177,26 @@ class Router:
     def route_patches(self, patches: Vectors) -> tuple[Indices, Distances]:
         """Return each patch's home shard, and lower bounds of shape (patch_count, shard_count) on
         its distance to any row that `assign_shards` puts in each shard."""
+        weights, error_scales, inverse_slopes = self._bound_terms
+        squared_norms = _compute_squared_norms(self._centers)
+        fixed_errors = error_scales * np.sqrt(squared_norms) + _UNDERFLOW_ERROR
+        # One product gives f_a(q) - 2 e_a(|q|): the error of this score and that of the row's.
+        weights = np.vstack(
+            [weights, -4 * error_scales, squared_norms - 2 * fixed_errors], dtype="f4"
+        )
         home_shards = np.empty(len(patches), np.int64)
         bounds = np.full((len(patches), self.shard_count), np.inf)
         for start in range(0, len(patches), _BLOCK_ROW_COUNT):
             block = slice(start, start + _BLOCK_ROW_COUNT)
             points = patches[block] - self._origin
-            scores = _compute_scores(points, self._centers)
+            norms = np.sqrt(_compute_squared_norms(points))
+            scores = np.hstack([points, np.c_[norms, np.ones(len(norms))]], dtype="f4") @ weights
             home_cells = scores.argmin(axis=1)
-            norms = np.sqrt(np.einsum("ij,ij->i", points, points))
-            errors = self._error_scale * (self._max_norm + 2 * norms)
-            scores -= (scores.min(axis=1) + 2 * errors)[:, None]
-            scores *= self._inverse_slopes[home_cells]
+            errors = fixed_errors[home_cells] + 2 * error_scales[home_cells] * norms
+            home_scores = scores[np.arange(len(scores)), home_cells] + 4 * errors
+            scores -= home_scores.astype(np.float32)[:, None]
+            with np.errstate(over="ignore"):  # only a negative bound can overflow
+                scores *= inverse_slopes[home_cells]
             least = np.minimum.reduceat(scores, self._first_cells, axis=1)
             bounds[block, self._used_shards] = np.maximum(least, 0.0)
             home_shards[block] = self._cell_shards[home_cells]

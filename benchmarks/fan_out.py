@@ -15,9 +15,10 @@ import time
 import numpy as np
 import uvloop
 
+from refbank.client.fan_out import request_shard_scores
 from refbank.protocol.messages import PartTypeSettings, Route
 from refbank.protocol.npy import encode_array
-from refbank.protocol.scores import ScoreResult
+from refbank.protocol.scores import ScoreQuery, ScoreResult, ShardRequest
 from refbank.protocol.transport import Transport
 from refbank.testing import LocalCluster
 from refbank.testing.mixture import PROFILES, Mixture
@@ -29,14 +30,22 @@ sent_sizes = contextvars.ContextVar("sent_sizes", default=None)
 
 def count_sent_bytes():
     """Record the size of every binary request body that this process sends."""
-    open_response = Transport.open_response
+    open_response, exchange_frames = Transport.open_response, Transport.exchange_frames
+
+    def record_size(chunks):
+        if (sizes := sent_sizes.get()) is not None:
+            sizes.append(sum(map(len, chunks)))
 
     def open_counted_response(self, *arguments, **options):
-        if (sizes := sent_sizes.get()) is not None:
-            sizes.append(sum(map(len, options.get("chunks") or ())))
+        record_size(options.get("chunks") or ())
         return open_response(self, *arguments, **options)
 
+    async def exchange_counted_frames(self, url, path, header, body):
+        record_size(body)
+        return await exchange_frames(self, url, path, header, body)
+
     Transport.open_response = open_counted_response
+    Transport.exchange_frames = exchange_counted_frames
 
 
 async def post_patches(transport, url, endpoint, patches, **query):
@@ -114,10 +123,20 @@ async def run_benchmark(cluster, arguments):
 
             async def score_by_broadcast(part, shard_urls=shard_urls):
                 requests = [
-                    post_patches(transport, url, "/shard-scores", part, shards=shard)
+                    request_shard_scores(
+                        transport,
+                        url,
+                        ShardRequest(
+                            part_type="bank",
+                            shards=(shard,),
+                            query=ScoreQuery(),
+                            patch_count=len(part),
+                        ),
+                        part,
+                    )
                     for shard, url in shard_urls.items()
                 ]
-                return np.min(await asyncio.gather(*requests), axis=0)
+                return np.min([r.distances for r, _ in await asyncio.gather(*requests)], axis=0)
 
             methods = {"client": score_directly, "gateway": score_by_gateway}
             if shards_per_node == 1:

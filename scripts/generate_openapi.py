@@ -73,10 +73,8 @@ OPERATIONS = {
         scores.PublicQuery,
     ),
     "score_shards": Operation(
-        "Score on some of this node's shards; for clients that fan out by themselves.",
-        Content("A .npy record array with the fields distance (<f8) and vector_id (<i8)."),
-        Content("A .npy array of patches, then bound_count little-endian float64 upper bounds."),
-        scores.ShardQuery,
+        "Upgrade the connection to frames, for clients that fan out by themselves.",
+        Content("Status 101, then frames; see docs/http-api.md."),
     ),
     "get_route": Operation("List the nodes that have the shards loaded.", messages.Route),
     "submit_contribution": Operation(

@@ -17,7 +17,7 @@ from refbank.server.node import Node
 from refbank.testing import LocalCluster
 
 PART_TYPE = "/v1/part-types/{part_type}"
-STATION_CHANGES = {f"{PART_TYPE}/{name}" for name in ("contributions", "scores", "shard-scores")}
+STATION_CHANGES = {f"{PART_TYPE}/{name}" for name in ("contributions", "scores")}
 
 
 @pytest.fixture(scope="module")

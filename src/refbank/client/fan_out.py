@@ -14,10 +14,15 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.messages import Route
-from refbank.protocol.npy import encode_array
 from refbank.protocol.routing import Router
-from refbank.protocol.scores import UTILIZATION_HEADER, ScoreQuery, ScoreResult
-from refbank.protocol.transport import Transport
+from refbank.protocol.scores import (
+    SHARD_SCORES_PATH,
+    ScoreQuery,
+    ScoreResult,
+    ShardReply,
+    ShardRequest,
+)
+from refbank.protocol.transport import Transport, create_error
 from refbank.vectors import Distances, Vectors
 
 Shards = tuple[int, ...]
@@ -25,7 +30,6 @@ Shards = tuple[int, ...]
 PATCHES_PER_PART = 800
 _MIN_HEDGE_SECONDS = 0.07
 _INITIAL_PART_SECONDS = 0.04
-_ATTEMPT_TIMEOUT_SECONDS = 600.0  # a backstop; the caller's timeout applies first
 
 
 class RouteSource(Protocol):
@@ -36,6 +40,28 @@ class RouteSource(Protocol):
 
     async def read_version_file(self, version: int, name: str) -> bytes:
         """Return the encoded "manifest" or "router" of `version`."""
+
+
+async def request_shard_scores(
+    transport: Transport,
+    url: str,
+    request: ShardRequest,
+    patches: Vectors,
+    upper_bounds: Distances | None = None,
+) -> tuple[ScoreResult, float]:
+    """Return one node's scores and its utilization."""
+    body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
+    if upper_bounds is not None:
+        body.append(upper_bounds.tobytes())
+    frame = await transport.exchange_frames(
+        url, SHARD_SCORES_PATH, msgspec.json.encode(request), body
+    )
+    reply = msgspec.json.decode(frame.header, type=ShardReply)
+    if reply.error is not None:
+        raise create_error(reply.error)
+    distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
+    result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))
+    return result, reply.utilization
 
 
 class FanOut:
@@ -98,30 +124,25 @@ class FanOut:
     async def _score_shards(
         self, shards: Shards, patches: Vectors, upper_bounds: Distances | None, query: ScoreQuery
     ) -> ScoreResult:
-        path = f"/v1/part-types/{self._routes.get_route().part_type.name}/shard-scores"
-        parameters = msgspec.structs.asdict(query) | {"shards": ",".join(map(str, shards))}
-        chunks = encode_array(patches)
-        if upper_bounds is not None:
-            parameters["bound_count"] = len(upper_bounds)
-            chunks.append(upper_bounds.astype("<f8").tobytes())
+        request = ShardRequest(
+            part_type=self._routes.get_route().part_type.name,
+            shards=shards,
+            query=query,
+            patch_count=len(patches),
+            has_bounds=upper_bounds is not None,
+        )
         part_count = max(1.0, len(patches) / PATCHES_PER_PART)
 
         async def request_scores(url: str) -> ScoreResult:
             started_at = time.monotonic()
             try:
-                async with self._transport.open_response(
-                    url,
-                    "POST",
-                    path,
-                    query=parameters,
-                    chunks=chunks,
-                    timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
-                ) as response:
-                    result = ScoreResult.decode(response.headers, await response.read())
+                result, utilization = await request_shard_scores(
+                    self._transport, url, request, patches, upper_bounds
+                )
             except UnavailableError:
                 self._routes.request_refresh()
                 raise
-            self._health.record_utilization(url, float(response.headers[UTILIZATION_HEADER]))
+            self._health.record_utilization(url, utilization)
             seconds = (time.monotonic() - started_at) / part_count
             # Rises faster than it falls, so that hedging stops when every replica is slow.
             step = 0.3 if seconds > self._part_seconds else 0.05

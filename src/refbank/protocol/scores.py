@@ -11,12 +11,13 @@ import numpy as np
 from msgspec import Meta
 from numpy.typing import NDArray
 
+from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.vectors import VectorIds
 
 VERSION_HEADER = "Refbank-Version"
 DIGEST_HEADER = "Refbank-Digest"
-UTILIZATION_HEADER = "Refbank-Utilization"
+SHARD_SCORES_PATH = "/v1/shard-scores"
 
 Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
 
@@ -31,6 +32,25 @@ class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     extractor_id: str | None = None
 
 
+class ShardRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A frame's header. The body is float32 patches, then with `has_bounds` float64 bounds."""
+
+    part_type: str
+    shards: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)]
+    query: ScoreQuery
+    patch_count: Annotated[int, Meta(ge=0)]
+    has_bounds: bool = False
+
+
+class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A frame's header. Without `error`, the body is float64 distances, then int64 vector IDs."""
+
+    version: int = 0
+    digest: str = ""
+    utilization: float = 0.0  # recent share of the node's scoring threads in use
+    error: ErrorResponse | None = None
+
+
 @dataclass(frozen=True)
 class ScoreResult:
     """For each patch, the nearest row of one version. With `top_count`, others are NaN and -1."""
@@ -41,8 +61,7 @@ class ScoreResult:
     vector_ids: VectorIds
 
     def encode_body(self) -> bytes:
-        fields = [("distance", self.distances.dtype.newbyteorder("<")), ("vector_id", "<i8")]
-        records = np.empty(len(self.distances), fields)
+        records = np.empty(len(self.distances), [("distance", "<f4"), ("vector_id", "<i8")])
         records["distance"], records["vector_id"] = self.distances, self.vector_ids
         return b"".join(encode_array(records))
 

@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+import time
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -15,6 +18,7 @@ from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http import StreamWriter
 
 from refbank import errors
+from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
 from refbank.protocol.messages import ErrorResponse
 
 T = TypeVar("T")
@@ -22,6 +26,7 @@ Chunks = Sequence[bytes | memoryview]
 Query = Mapping[str, str | int | float | None]
 
 CONNECT_TIMEOUT_SECONDS = 3.0
+_IDLE_SECONDS = 60.0
 _ERROR_TYPES = {
     error_type.code: error_type
     for error_type in (
@@ -62,6 +67,10 @@ class _ChunkPayload(aiohttp.Payload):
         return b"".join(self._value).decode(encoding, errors)
 
 
+def create_error(response: ErrorResponse) -> errors.RefbankError:
+    return _ERROR_TYPES.get(response.code, errors.UnavailableError)(response.message)
+
+
 async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
     if response.status < 300:
         return
@@ -69,7 +78,31 @@ async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
         error = msgspec.json.decode(await response.read(), type=ErrorResponse)
     except msgspec.DecodeError:
         raise NodeUnreachableError(f"{url} answered HTTP {response.status}") from None
-    raise _ERROR_TYPES.get(error.code, errors.UnavailableError)(error.message)
+    raise create_error(error)
+
+
+@contextmanager
+def _translate_connection_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except aiohttp.ClientConnectorCertificateError as error:
+        raise NodeUnreachableError(
+            f"the TLS certificate of {url} is not trusted; check ca_certificate: {error}"
+        ) from error
+    except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
+        cause = str(error) or type(error).__name__
+        raise NodeUnreachableError(f"{url} did not answer: {cause}") from error
+
+
+@dataclass
+class _PooledStream:
+    frames: FrameStream
+    upgrade: aiohttp.ClientResponse  # owns the connection
+    used_at: float = 0.0
+
+    def close(self) -> None:
+        self.frames.transport.abort()
+        self.upgrade.close()
 
 
 class Transport:
@@ -81,11 +114,14 @@ class Transport:
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
         self._session: aiohttp.ClientSession | None = None
+        self._idle_streams: defaultdict[str, deque[_PooledStream]] = defaultdict(deque)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl, keepalive_timeout=60),
+                connector=aiohttp.TCPConnector(
+                    limit=0, ssl=self._ssl, keepalive_timeout=_IDLE_SECONDS
+                ),
                 headers=self._headers,
                 cookie_jar=aiohttp.DummyCookieJar(),
                 skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
@@ -112,7 +148,7 @@ class Transport:
         timeout = aiohttp.ClientTimeout(
             total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
-        try:
+        with _translate_connection_errors(url):
             async with (
                 asyncio.timeout(timeout_seconds),
                 self._get_session().request(
@@ -127,13 +163,6 @@ class Transport:
             ):
                 await _raise_for_status(url, response)
                 yield response
-        except aiohttp.ClientConnectorCertificateError as error:
-            raise NodeUnreachableError(
-                f"the TLS certificate of {url} is not trusted; check ca_certificate: {error}"
-            ) from error
-        except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
-            cause = str(error) or type(error).__name__
-            raise NodeUnreachableError(f"{url} did not answer: {cause}") from error
 
     async def request_bytes(self, url: str, method: str, path: str, **options: Any) -> bytes:
         """Return the response body. `options` are those of `open_response`."""
@@ -146,7 +175,48 @@ class Transport:
         body = await self.request_bytes(url, method, path, **options)
         return msgspec.json.decode(body, type=response_type)
 
+    async def _take_stream(self, url: str, path: str) -> _PooledStream:
+        idle = self._idle_streams[url + path]
+        while idle and time.monotonic() - idle[0].used_at > _IDLE_SECONDS:
+            idle.popleft().close()
+        while idle:
+            if not (stream := idle.pop()).frames.transport.is_closing():
+                return stream
+            stream.close()
+        response = await self._get_session().get(
+            url + path,
+            headers={"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL},
+            timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
+            allow_redirects=False,
+        )
+        try:
+            await _raise_for_status(url, response)
+            if response.connection is None or response.connection.transport is None:
+                raise NodeUnreachableError(f"{url} did not upgrade the connection")
+        except BaseException:
+            response.close()
+            raise
+        return _PooledStream(FrameStream(response.connection.transport), response)
+
+    async def exchange_frames(self, url: str, path: str, header: bytes, body: Chunks) -> Frame:
+        """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
+        with _translate_connection_errors(url):
+            stream = await self._take_stream(url, path)
+            try:
+                stream.frames.write_frame(header, body)
+                if (reply := await stream.frames.read_frame()) is None:
+                    raise ConnectionError("the reply's header is too long")
+            except BaseException:
+                stream.close()
+                raise
+        stream.used_at = time.monotonic()
+        self._idle_streams[url + path].append(stream)
+        return reply
+
     async def close(self) -> None:
+        for streams in self._idle_streams.values():
+            while streams:
+                streams.pop().close()
         if self._session is not None:
             await self._session.close()
             self._session = None

@@ -8,8 +8,10 @@ import logging
 import psutil
 
 from refbank.cores import count_available_cores
+from refbank.errors import AuthenticationError, UnavailableError
 from refbank.files import create_directory
 from refbank.protocol.credentials import issue_credential
+from refbank.protocol.messages import Credential
 from refbank.protocol.transport import Transport
 from refbank.search import compile_kernels
 from refbank.server.admission import Admission, open_metadata_store
@@ -95,6 +97,14 @@ class Node:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
         is_current = self.admission is None or self.admission.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round
+
+    def check_readiness(self) -> None:
+        if not self.is_ready:
+            raise UnavailableError(f"node {self.config.node_id} is starting or catching up")
+
+    def check_revocation(self, credential: Credential) -> None:
+        if credential.credential_id in self.catalog.revoked_ids:
+            raise AuthenticationError(f"credential_id={credential.credential_id!r} is revoked")
 
     def get_state(self) -> NodeState:
         return NodeState(

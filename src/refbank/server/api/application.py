@@ -27,6 +27,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.restore import RestoreApi
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
+from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
@@ -42,8 +43,7 @@ def _authenticate_request(node: Node, request: web.Request) -> Credential:
         with contextlib.suppress(ValueError):
             token = BasicAuth.decode(header).password
     credential = verify_token(node.cluster_secret, token.strip())
-    if credential.credential_id in node.catalog.revoked_ids:
-        raise AuthenticationError(f"credential_id={credential.credential_id!r} is revoked")
+    node.check_revocation(credential)
     return credential
 
 
@@ -77,8 +77,7 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
             )
         if endpoint.roles != NODES:
             body_bytes = check_body_size(request, endpoint.max_body_bytes)
-            if not node.is_ready:
-                raise UnavailableError(f"node {node.config.node_id} is starting or catching up")
+            node.check_readiness()
         if endpoint.scope != "any":
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
@@ -113,6 +112,7 @@ async def _defer_continue(_: web.Request) -> None:
 
 def list_endpoints(node: Node) -> list[Endpoint]:
     apis = (
+        ShardScoreApi,
         ScoreApi,
         ContributionApi,
         VersionApi,

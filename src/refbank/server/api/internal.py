@@ -7,7 +7,7 @@ from typing import cast
 
 from aiohttp import web
 
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError
 from refbank.server.api.requests import BINARY_TYPE, create_json_response, read_message
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.cluster.catalog import CatalogUpdate
@@ -98,8 +98,7 @@ class InternalApi:
 
     async def stage_version(self, request: web.Request) -> web.Response:
         message = await read_message(request, StageRequest)
-        if not self._node.is_ready:
-            raise UnavailableError("the node is starting or catching up")
+        self._node.check_readiness()
         staging = self._node.host.stage_version(request.match_info["part_type"], message)
         await asyncio.shield(start_background_task(staging, "staging"))
         return web.Response()

@@ -26,6 +26,10 @@ _BODY_SECONDS = 30.0
 _MIN_BYTES_PER_SECOND = 200_000
 
 
+def compute_body_timeout(byte_count: int) -> float:
+    return _BODY_SECONDS + byte_count / _MIN_BYTES_PER_SECOND
+
+
 def check_body_size(request: web.Request, max_bytes: int) -> int:
     """Return the declared size of the body, or the limit for a chunked body."""
     size = request.content_length if request.body_exists else 0
@@ -42,7 +46,7 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     try:
-        async with asyncio.timeout(_BODY_SECONDS + len(buffer) / _MIN_BYTES_PER_SECOND):
+        async with asyncio.timeout(compute_body_timeout(len(buffer))):
             async for chunk, _ in request.content.iter_chunks():
                 if size + len(chunk) > len(buffer):
                     raise InvalidInputError(f"the body exceeds the limit of {max_bytes} bytes")

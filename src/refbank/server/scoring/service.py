@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from refbank.client.failover import NodeHealth
 from refbank.client.fan_out import PATCHES_PER_PART, FanOut
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
@@ -34,6 +35,12 @@ def check_extractor(part_type: PartType, extractor_id: str | None) -> None:
             f"extractor_id={extractor_id!r:.100} differs from {part_type.extractor_id!r}, "
             f"which part_type={part_type.name!r} records"
         )
+
+
+def check_query(part_type: PartType, query: ScoreQuery) -> None:
+    check_extractor(part_type, query.extractor_id)
+    if query.digest is not None:
+        validate_digest(query.digest)
 
 
 class _LocalRoutes:

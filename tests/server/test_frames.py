@@ -1,0 +1,98 @@
+"""The framed score protocol, over a raw socket to a real node."""
+
+import json
+import socket
+import struct
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+
+from refbank.testing import LocalCluster
+
+BANK = np.eye(4, dtype=np.float32)
+HEADER = {"part_type": "p", "shards": [0, 1], "query": {}, "patch_count": 4}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 1) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("p", dimension=4, capacity=10)
+        client.wait_until_published(
+            client.submit_contribution("p", BANK, station_id="s", sequence=1)
+        )
+        client.score_patches("p", BANK)
+        yield cluster
+
+
+def open_stream(cluster, token=None):
+    url = urlsplit(cluster.endpoints[0])
+    with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
+        stream = connection.makefile("rwb")
+    stream.write(
+        b"GET /v1/shard-scores HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n"
+        + f"Authorization: Bearer {token or cluster.admin_token}\r\n\r\n".encode()
+    )
+    stream.flush()
+    assert b" 101 " in stream.readline()
+    while stream.readline().strip():
+        pass
+    return stream
+
+
+def exchange_frames(stream, header, body):
+    encoded = header if isinstance(header, bytes) else json.dumps(header).encode()
+    stream.write(struct.pack("<II", len(encoded), len(body)) + body + encoded)
+    stream.flush()
+    header_size, body_size = struct.unpack("<II", stream.read(8))
+    reply_body = stream.read(body_size)
+    return json.loads(stream.read(header_size)), reply_body
+
+
+def test_upper_bounds_exclude_farther_rows(cluster):
+    body = (2 * BANK).tobytes() + np.array([0.5, 1, 2, np.inf]).tobytes()
+    with open_stream(cluster) as stream:
+        reply, scores = exchange_frames(stream, HEADER | {"has_bounds": True}, body)
+    assert reply["version"] == 1
+    assert np.frombuffer(scores[:32], "<f8").tolist() == [np.inf, 1, 1, 1]
+    assert np.frombuffer(scores[32:], "<i8").tolist() == [-1, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("header", "body", "code"),
+    [
+        (b"", b"", "invalid_input"),
+        (b"\xff{", BANK.tobytes(), "invalid_input"),
+        (HEADER, BANK.tobytes()[:-1], "invalid_input"),
+        (HEADER, (BANK * np.nan).tobytes(), "invalid_input"),
+        (HEADER | {"shards": [2]}, BANK.tobytes(), "invalid_input"),
+        (HEADER | {"shards": []}, BANK.tobytes(), "invalid_input"),
+        (HEADER | {"part_type": "../p"}, BANK.tobytes(), "invalid_input"),
+        (HEADER | {"part_type": "q"}, BANK.tobytes(), "not_found"),
+        (HEADER | {"query": {"min_version": 2}}, BANK.tobytes(), "unavailable"),
+    ],
+    ids=range(9),
+)
+def test_refusal_leaves_the_connection_usable(cluster, header, body, code):
+    with open_stream(cluster) as stream:
+        assert exchange_frames(stream, header, body)[0]["error"]["code"] == code
+        assert exchange_frames(stream, HEADER, BANK.tobytes())[1][:32] == bytes(32)
+
+
+def test_oversized_frame_is_refused_before_its_body(cluster):
+    with open_stream(cluster) as stream:
+        stream.write(struct.pack("<II", 10, 2**32 - 1))
+        stream.flush()
+        assert stream.read() == b""
+    assert cluster.create_client().score_patches("p", BANK).version == 1
+
+
+def test_revocation_reaches_an_open_connection(cluster):
+    client = cluster.create_client()
+    issued = client.create_credential("station", "s")
+    with open_stream(cluster, issued.token) as stream:
+        assert "error" not in exchange_frames(stream, HEADER, BANK.tobytes())[0]
+        client.revoke_credential(issued.credential.credential_id)
+        reply, _ = exchange_frames(stream, HEADER, BANK.tobytes())
+    assert reply["error"]["code"] == "authentication"

@@ -74,7 +74,7 @@ OPERATIONS = {
     ),
     "score_shards": Operation(
         "Upgrade the connection to frames, for clients that fan out by themselves.",
-        Content("Status 101, then frames; see docs/http-api.md."),
+        None,
     ),
     "get_route": Operation("List the nodes that have the shards loaded.", messages.Route),
     "submit_contribution": Operation(
@@ -214,17 +214,20 @@ class DocumentBuilder:
         name = endpoint.handler.__name__
         operation = OPERATIONS[name]
         success = {"description": "Success.", "content": self.create_content(operation.response)}
-        if name.startswith("score_"):
+        if name == "score_bank":
             success["headers"] = {
                 VERSION_HEADER: {"required": True, "schema": {"type": "integer"}},
                 DIGEST_HEADER: {"required": True, "schema": {"type": "string"}},
             }
+        responses = {"200": success}
+        if operation.response is None:
+            responses = {"101": {"description": "Frames follow; see docs/http-api.md."}}
         result = {
             "operationId": name,
             "summary": operation.summary,
             "x-roles": sorted(endpoint.roles - NODES),
             "parameters": self.create_parameters(endpoint.path, operation.query),
-            "responses": {"200": success, "default": {"$ref": "#/components/responses/Error"}},
+            "responses": {**responses, "default": {"$ref": "#/components/responses/Error"}},
         }
         if operation.body is not None:
             result["requestBody"] = {

@@ -72,6 +72,9 @@ def test_every_operation_answers_as_described(
 ):
     api = ApiCaller(openapi, send_request)
     call, door, body = api.call_operation, {"part_type": "door"}, encode_npy(create_rows(50, 0))
+    # Without the Upgrade header; tests/server/test_frames.py covers the upgraded connection.
+    call("score_shards", expected_status=400)
+    del api.operations["score_shards"]
     for operation_id, (method, path, _) in api.operations.items():
         if method == "GET" and "{" not in path:
             call(operation_id)
@@ -99,7 +102,6 @@ def test_every_operation_answers_as_described(
     call("trace_vector", **door, vector_id=60)
     call("score_bank", body, **door, min_version=2)
     call("score_bank", body, **door, format="json", top_count=3)
-    call("score_shards", body, **door, shards="0,1", min_version=2)
     call("read_blob", **door, digest=call("list_manifests", **door, limit=1)[0]["ledger"])
     call("retract_contribution", {"reason": "test"}, **contribution)
     call("get_status")

@@ -17,7 +17,7 @@ Role = Literal["admin", "station", "reader", "node"]
 GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
 
 DEFAULT_CAPACITY = 2_000_000
-DEFAULT_EPSILON = 0.01
+DEFAULT_EPSILON = 0.002
 
 
 class PartTypeRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

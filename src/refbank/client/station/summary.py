@@ -89,7 +89,7 @@ class Candidates:
         """Lower the distances of the uncovered candidates to those to the kept `points`."""
         if len(uncovered := self.find_uncovered()) == 0:
             return
-        index = ExactIndex.build(points)
+        index = ExactIndex.build(points, expected_query_count=len(uncovered))
         for indices, vectors in self._read_chunks(uncovered, _SEARCH_BYTES):
             bounds = self._distances[indices].astype(np.float64)
             distances, _ = search_indexes([index], vectors, upper_bounds=bounds)

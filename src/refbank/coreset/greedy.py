@@ -3,7 +3,7 @@
 Rows are ordered by priority: larger distance first, then lower index. Distances only decrease,
 so while some row of a highest-priority subset still outranks the best row outside that subset,
 the next selections lie in the subset and depend on it alone. The subset is solved recursively,
-and the other rows are updated by a search against its selections, once they matter. The output
+and the remaining rows are then updated by one search against all of its selections. The output
 equals that of the one-row-at-a-time loop bit for bit.
 """
 
@@ -119,52 +119,32 @@ class _Selection:
         """Select from the ascending `rows` while one outranks the priority (floor, floor_index).
 
         The distances of `rows` must be current. Unless `updates_all_rows` is set, they are only
-        upper bounds afterwards: a row is updated only when it could enter the next subset.
+        upper bounds afterwards.
         """
-        rounds: list[ExactIndex] = []  # the selections of each pass through the loop
-        applied_counts = np.zeros(len(rows), np.int64)  # rounds that each distance reflects
-
-        def update_positions(positions: Indices) -> None:
-            counts = applied_counts[positions]
-            for count in np.unique(counts[counts < len(rounds)]):
-                self._update_distances(rows[positions[counts == count]], rounds[count:])
-            applied_counts[positions] = len(rounds)
-
-        def keep_active(positions: Indices) -> Indices:
-            ids = rows[positions]
-            distances = self._distances[ids]
-            is_above = (distances > floor) | ((distances == floor) & (ids < floor_index))
-            active: Indices = positions[is_above & ~self.is_selected[ids]]
-            return active
-
-        active = np.arange(len(rows))
-        while self.selected_count < len(self._order) and len(active := keep_active(active)):
-            subset_size = max(DIRECT_ROW_COUNT, len(active) // SUBSET_DIVISOR)
-            # The current distances of any `subset_size` rows bound those of the subset from below.
-            probes = active[find_largest(self._distances[rows[active]], 2 * subset_size)]
-            update_positions(probes)
-            cutoff = np.sort(self._distances[rows[probes]])[-subset_size:][0]
-            update_positions(active[self._distances[rows[active]] >= cutoff])
-            candidates, start = rows[active := keep_active(active)], self.selected_count
-            if len(candidates) <= DIRECT_ROW_COUNT:
-                update_positions(active)
-                self._select_directly(candidates, floor, floor_index)
-                active = active[:0]
+        while self.selected_count < len(self._order):
+            distances = self._distances[rows]
+            is_active = (distances > floor) | ((distances == floor) & (rows < floor_index))
+            active, distances = rows[is_active], distances[is_active]
+            if len(active) == 0:
+                return
+            start = self.selected_count
+            if len(active) <= DIRECT_ROW_COUNT:
+                self._select_directly(active, floor, floor_index)
+                if not updates_all_rows:
+                    return
             else:
-                self._select_from_subset(candidates, subset_size)
-            has_next_round = len(active) > 0 and self.selected_count < len(self._order)
-            if self.selected_count > start and (has_next_round or updates_all_rows):
-                rounds.append(
-                    self._build_index(self._order[start : self.selected_count], len(rows))
+                subset_size = max(DIRECT_ROW_COUNT, len(active) // SUBSET_DIVISOR)
+                in_subset = find_largest(distances, subset_size)
+                best_outside = int(np.argmax(np.where(in_subset, -1.0, distances)))
+                self.select_above(
+                    active[in_subset], float(distances[best_outside]), int(active[best_outside])
                 )
-        if updates_all_rows:
-            update_positions(np.flatnonzero(~self.is_selected[rows]))
-
-    def _select_from_subset(self, rows: Indices, subset_size: int) -> None:
-        distances = self._distances[rows]
-        in_subset = find_largest(distances, min(subset_size, len(rows) - 1))
-        best_outside = int(np.argmax(np.where(in_subset, -1.0, distances)))
-        self.select_above(rows[in_subset], float(distances[best_outside]), int(rows[best_outside]))
+            if not updates_all_rows:
+                if self.selected_count == len(self._order):
+                    return
+                rows = active
+            rows = rows[~self.is_selected[rows]]
+            self._update_distances(rows, self._order[start : self.selected_count])
 
     def _select_directly(self, rows: Indices, floor: float, floor_index: int) -> None:
         output = self._order[self.selected_count :]
@@ -180,19 +160,20 @@ class _Selection:
         self.is_selected[output[:count]] = True
         self.selected_count += count
 
-    def _build_index(self, centers: Indices, query_count: int) -> ExactIndex:
-        return ExactIndex.build(
+    def _update_distances(self, rows: Indices, centers: Indices) -> None:
+        if len(rows) == 0:
+            return
+        index = ExactIndex.build(
             self._vectors.take(centers, axis=0),
             row_ids=centers,
             thread_count=self._thread_count,
-            expected_query_count=query_count,
+            expected_query_count=len(rows),
         )
 
-    def _update_distances(self, rows: Indices, indexes: list[ExactIndex]) -> None:
         def update_batch(batch: Indices) -> None:
             bounds = self._distances[batch]
             vectors = self._vectors.take(batch, axis=0)
-            distances, nearest = search_indexes(indexes, vectors, upper_bounds=bounds)
+            distances, nearest = search_indexes([index], vectors, upper_bounds=bounds)
             is_nearer = distances < bounds
             self._distances[batch[is_nearer]] = distances[is_nearer]
             self.covering_indices[batch[is_nearer]] = nearest[is_nearer]

@@ -164,32 +164,34 @@ def measure_cost(name, thread_count, capacity, history_leaf_size, new_leaf_sizes
         }
 
 
-def select_naively(vectors, count):
-    """The float32 farthest-first loop in its fastest plain form: one BLAS product per step."""
-    norms = np.einsum("ij,ij->i", vectors, vectors)
-    distances, order = np.full(len(vectors), np.inf, np.float32), [0]
+def select_naively(row_count, count, compute_squared_distances):
+    distances, order = np.full(row_count, np.inf, np.float32), [0]
     while len(order) < count:
-        center = order[-1]
-        np.minimum(
-            distances, norms - 2 * (vectors @ vectors[center]) + norms[center], out=distances
-        )
+        np.minimum(distances, compute_squared_distances(order[-1]), out=distances)
         order.append(int(np.argmax(distances)))
-    return np.array(order)
+    return order
 
 
 def measure_greedy(name, thread_count, row_count, naive_step_count):
     """Select 10% on one thread. Every naive step costs the same, so its time is scaled up."""
     vectors = create_workload(name, 50, row_count // 50).vectors
-    count, exact, naive = row_count // 10, {}, {}
+    norms, differences = np.einsum("ij,ij->i", vectors, vectors), np.ones_like(vectors)
+
+    def subtract_center(center):
+        np.subtract(vectors, vectors[center], out=differences)
+        return np.einsum("ij,ij->i", differences, differences)
+
+    def multiply_by_center(center):  # faster, but inexact for data far from the origin
+        return norms - 2 * (vectors @ vectors[center]) + norms[center]
+
+    count, cost = row_count // 10, {}
     with threadpool_limits(1):
-        with record_cost(exact):
+        with record_cost(cost):
             order = select_greedy(vectors, count)
-        with record_cost(naive):
-            naive_order = select_naively(vectors, naive_step_count)
-    naive_seconds = naive["seconds"] * count / naive_step_count
-    yield {
-        "seconds": exact["seconds"],
-        "naive_seconds": naive_seconds,
-        "speedup": naive_seconds / exact["seconds"],
-        "rows_in_common": np.isin(naive_order, order[:naive_step_count]).mean(),
-    }
+        row = {"cpu_seconds": cost["cpu_seconds"]}
+        for form, function in {"difference": subtract_center, "blas": multiply_by_center}.items():
+            with record_cost(cost):
+                naive_order = select_naively(row_count, naive_step_count, function)
+            naive_seconds = cost["cpu_seconds"] * count / naive_step_count
+            row[f"speedup_over_{form}_loop"] = naive_seconds / row["cpu_seconds"]
+    yield row | {"rows_in_common": np.isin(naive_order, order[:naive_step_count]).mean()}

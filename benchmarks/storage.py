@@ -23,7 +23,7 @@ from refbank.banks.tasks import TaskTree, plan_merge_tasks
 from refbank.banks.verify import verify_version
 from refbank.protocol.ledger import Contribution, Receipt
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.messages import PartType
+from refbank.protocol.messages import DEFAULT_EPSILON, PartType
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.testing.mixture import PROFILES, Mixture
 from refbank.vectors import Vectors
@@ -50,7 +50,7 @@ class LocalPublisher:
             dimension=dimension,
             capacity=capacity,
             extractor_id=None,
-            epsilon=0.01,
+            epsilon=DEFAULT_EPSILON,
             shard_count=shard_count,
             group="main",
         )

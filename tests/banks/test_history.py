@@ -97,3 +97,15 @@ def test_a_stale_merger_ignores_later_versions(publisher, contributions):
     expected = publisher.build_draft([late])
     publisher.publish_version([publisher.create_contribution(10)], retracted=contributions[:1])
     assert publisher.build_draft([late], base=base, version=11) == expected
+
+
+def test_a_worker_recovers_from_caching_versions_that_were_lost(publisher):
+    kept = publisher.publish_random_rows(10)
+    publisher.publish_version()
+    publisher.build_draft()
+    publisher.store.history.discard_versions()
+    publisher.commit_draft(kept)
+    publisher.publish_version(version=100)
+    with pytest.raises(ConflictError):
+        publisher.build_draft()
+    assert publisher.publish_version().version == 101

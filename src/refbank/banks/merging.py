@@ -32,7 +32,7 @@ from refbank.coreset import (
     reduce_subtree,
     repair_bank,
 )
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.manifests import (
@@ -161,7 +161,11 @@ def build_draft(
     """
     store = _open_store(directory)
     blobs = store.blobs
-    ledger = DraftLedger(store, base, version, contributions, retractions)
+    try:
+        ledger = DraftLedger(store, base, version, contributions, retractions)
+    except ConflictError:
+        _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
+        raise
     reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())

@@ -63,7 +63,7 @@ def _add_slot(
     cell, width = part.partition.cells[cell_index], part.partition.width
     row, coordinates = projection.rows[tile_row], projection.coordinates + tile_row * width
     slot.residual_low, slot.residual_high = row.residual_low, row.residual_high
-    slot.box_error = row.error
+    slot.box_error, slot.norm = row.error, row.norm
     limit, mask = get_box_limit(workspace, slot), 0
     for segment_index in range(part.segment_count):
         segment = part.segments[segment_index]

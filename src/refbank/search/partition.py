@@ -154,14 +154,20 @@ class Partition:
         return measurements
 
     def assign_rows(self, vectors: Vectors, thread_count: int) -> tuple[Indices, NDArray[np.bool_]]:
-        """Return each new row's nearest cell, and whether the row resembles that cell's rows."""
+        """Return a cell for each new row, and whether the row resembles that cell's rows.
+
+        The cell is the nearest one, or else cell 0, which is the widest.
+        """
         labels, _ = self.center_codes.find_nearest(vectors, thread_count)
-        order, fits = sort_labels(labels), np.empty(len(labels), np.bool_)
-        measurements = self.measure_rows(vectors, order, labels[order], thread_count)
-        cells = self.cells[labels[order]]
-        fits[order] = (measurements[:, NORM_COLUMN] <= DRIFT_RATIO * cells["typical_radius"]) & (
-            measurements[:, RESIDUAL_COLUMN] <= DRIFT_RATIO * cells["typical_residual"]
-        )
+        fits, pending = np.empty(len(labels), np.bool_), sort_labels(labels)
+        for _ in range(2):
+            measurements = self.measure_rows(vectors, pending, labels[pending], thread_count)
+            cells = self.cells[labels[pending]]
+            is_near = measurements[:, NORM_COLUMN] <= DRIFT_RATIO * cells["typical_radius"]
+            residuals = measurements[:, RESIDUAL_COLUMN]
+            fits[pending] = is_near & (residuals <= DRIFT_RATIO * cells["typical_residual"])
+            pending = np.flatnonzero(~fits)
+            labels[pending] = 0
         return labels, fits
 
 

@@ -47,6 +47,8 @@ from refbank.search.workspace import (
 )
 
 SEED_LEAF_COUNT = 3
+# A query needs no seed if it has a row within this fraction of its distance to the center.
+SEEDED_BOUND_FRACTION = 0.25
 HEAD_BYTES = LEAF_HEADER_BYTES + LEAF_ROWS * (4 + HEAD_AXES)
 PREFETCH_DISTANCE_BYTES = 6144
 
@@ -340,6 +342,11 @@ def seed_slots(
     rank = cell.rank
     for slot_index in range(slot_count):
         slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
+        query = workspace.queries[slot.query]
+        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+            visitors[position] = -1
+        if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
+            continue
         group, group_distance = 0, INFINITY
         for block_index in range(block_count):
             distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
@@ -350,7 +357,6 @@ def seed_slots(
         distances = measure_boxes(boxes + (block_count + group) * BOX_BLOCK_SIZE, point, slot)
         remaining = compare_at_most(distances, get_box_limit(workspace, slot))
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
-            visitors[position] = -1
             if remaining:
                 distances = mask_with_infinity(distances, remaining)
                 lane = find_first_bit(compare_at_most(distances, reduce_minimum(distances)))

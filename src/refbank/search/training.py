@@ -15,14 +15,18 @@ from refbank.vectors import Vectors
 
 Matrix = NDArray[np.floating[Any]]
 
-MIN_TRAINED_ROWS = 2048  # Fewer rows are scanned in full.
+MIN_TRAINED_ROWS = 1024  # Fewer rows are scanned in full.
 MIN_ROWS_PER_CLUSTER = 256
 SAMPLE_ROWS_PER_CLUSTER = 48
 SEEDING_ROUND_COUNT = 12
 LLOYD_ITERATION_COUNT = 3
-# Two clusters share a cell if their centers are within this multiple of the smaller RMS radius.
+# Two clusters share a cell if their centers are within this multiple of the smaller median radius.
 LINK_RATIO = 1.6
 MIN_RADIUS_SAMPLE_ROWS = 8
+BALL_RATIO = 2.5  # A row farther than this many median radii from its cluster's center is a stray.
+# A cluster is wide if its ball contains this share of the other components' clusters.
+WIDE_FRACTION = 0.03
+REMAINDER_LABEL = 1
 MAX_RANK = 256
 PROBE_COUNT = 24
 PROBE_NEIGHBOR = 8  # Queries are assumed to be as far from the bank as this neighbor in a sample.
@@ -31,6 +35,8 @@ TYPICAL_QUANTILE = 0.8
 REFINEMENT_COST = 8000
 # The share of leaves that is assumed to pass the scan of the head axes.
 HEAD_PASS_FRACTION = 0.1
+# Without a basis, boxes prune so little that this many times as many leaves are scanned.
+IDENTITY_COST_FACTOR = 3
 # Build costs, in units of comparing one query with one row in full.
 CLUSTERING_COST_PER_ROW = 6000
 BASIS_COST = 4e6
@@ -47,18 +53,19 @@ def train_partition(
         query_count = 0
     with limit_blas_threads():
         if query_count > CLUSTERING_COST_PER_ROW:
-            centers, radii = _run_kmeans(vectors, thread_count)
-            components = _link_clusters(centers, radii)
-            if components.any():
-                clusters, _ = CenterCodes.encode(centers).find_nearest(vectors, thread_count)
-                labels = components[clusters]
+            labels = _find_cells(vectors, thread_count)
+        is_remainder = labels == REMAINDER_LABEL
         labels, cells = _group_rows(labels)
+
+        def fit_cell(rows: Indices) -> CellModel:
+            # Every query visits the remainder cell, but only its share finds candidates there.
+            share = len(rows) / row_count
+            if is_remainder[rows[0]]:
+                return _fit_cell(vectors, rows, query_count, REFINEMENT_COST * share**2)
+            return _fit_cell(vectors, rows, query_count * share, REFINEMENT_COST)
+
         # Small cells spend their time in Python, where more threads only contend for the GIL.
-        models = map_in_threads(
-            lambda rows: _fit_cell(vectors, rows, query_count * len(rows) / row_count),
-            cells,
-            min(thread_count, 4),
-        )
+        models = map_in_threads(fit_cell, cells, min(thread_count, 4))
         # A query that is not in its nearest cell's ball is most likely in one of the widest.
         order = np.argsort([-model.typical_radius for model in models])
         return Partition.encode([models[index] for index in order]), np.argsort(order)[labels]
@@ -72,7 +79,7 @@ def _group_rows(labels: Indices) -> tuple[Indices, list[Indices]]:
 
 
 def _run_kmeans(vectors: Vectors, thread_count: int) -> tuple[Vectors, Matrix]:
-    """Return the centers and RMS radii of a sample's clusters; a radius is NaN if it is unknown.
+    """Return the centers and median radii of a sample's clusters; a radius is NaN if it is unknown.
 
     The centers are seeded in rounds by squared distance, so that rare components get one too.
     """
@@ -93,7 +100,7 @@ def _run_kmeans(vectors: Vectors, thread_count: int) -> tuple[Vectors, Matrix]:
         clusters = [sample[rows] for rows in _group_rows(labels)[1]]
         centers = np.array([_compute_mean(rows) for rows in clusters])
     squared_radii = [
-        _compute_squared_norms(rows - center).sum(dtype=np.float64) / (len(rows) - 1)
+        _get_quantile(_compute_squared_norms(rows - center), 0.5) * len(rows) / (len(rows) - 1)
         if len(rows) >= MIN_RADIUS_SAMPLE_ROWS
         else np.nan
         for rows, center in zip(clusters, centers, strict=True)
@@ -101,23 +108,44 @@ def _run_kmeans(vectors: Vectors, thread_count: int) -> tuple[Vectors, Matrix]:
     return centers, np.sqrt(squared_radii)
 
 
-def _link_clusters(centers: Vectors, radii: Matrix) -> Indices:
-    """Return each cluster's connected component in the graph of overlapping clusters.
+def _find_cells(vectors: Vectors, thread_count: int) -> Indices:
+    """Return each row's cell: a component of linked clusters, or the remainder cell.
 
-    Ball bounds cannot separate overlapping clusters. As one cell they cost a query one
-    projection, and the k-d tree of its leaves does the pruning.
+    A ball that spans several components must be visited by many queries. Such clusters, and the
+    strays that would widen a ball, all go to the one remainder cell.
     """
+    centers, radii = _run_kmeans(vectors, thread_count)
     offsets = centers.astype(np.float64) - np.median(centers, axis=0)
     norms = _compute_squared_norms(offsets)
     distances = norms[:, None] + norms - 2 * offsets @ offsets.T
+    components = _link_clusters(distances, radii)
+    if not components.any():
+        return np.zeros(len(vectors), np.int64)
+    radii[np.isnan(radii)] = np.nanmedian(radii)
+    is_contained = (distances <= np.square(LINK_RATIO * radii)) & (
+        components[:, None] != components
+    )
+    wide_components = components[is_contained.mean(axis=0) > WIDE_FRACTION]
+    clusters, scores = CenterCodes.encode(centers).find_nearest(vectors, thread_count)
+    is_stray = scores > np.square(BALL_RATIO * radii)[clusters]
+    is_remainder = is_stray | np.isin(components, wide_components)[clusters]
+    return np.where(is_remainder, REMAINDER_LABEL, 2 + components[clusters])
+
+
+def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:
+    """Return each cluster's connected component in the graph of overlapping clusters.
+
+    Ball bounds cannot separate overlapping clusters. As one cell they cost a query one
+    projection, and the k-d tree of its leaves does the pruning. `distances` are squared.
+    """
     links = distances <= np.square(LINK_RATIO * np.minimum(radii[:, None], radii))
     # A cluster too small to have a radius usually holds the outermost rows of its neighbor.
     small = np.flatnonzero(np.isnan(radii))
     neighbors = np.where(np.isnan(radii), np.inf, distances[small]).argmin(axis=1)
     is_near = distances[small, neighbors] <= np.square(2 * LINK_RATIO * radii[neighbors])
     links[small, neighbors] = links[neighbors, small] = is_near
-    components = np.full(len(centers), -1)
-    for cluster in range(len(centers)):
+    components = np.full(len(radii), -1)
+    for cluster in range(len(radii)):
         frontier = np.array([cluster] if components[cluster] < 0 else [], np.int64)
         while len(frontier):
             components[frontier] = cluster
@@ -168,7 +196,9 @@ def _find_principal_axes(offsets: Matrix, rank: int) -> Matrix:
     return principal_axes
 
 
-def _fit_cell(vectors: Vectors, row_indices: Indices, query_count: float) -> CellModel:
+def _fit_cell(
+    vectors: Vectors, row_indices: Indices, query_count: float, refinement_cost: float
+) -> CellModel:
     """Return the cell with the lowest estimated search cost within the memory budget."""
     row_count, dimension = len(row_indices), vectors.shape[1]
     # Bytes per row: 30% of the float32 row, less ids, norms, boxes and residual codes.
@@ -192,10 +222,10 @@ def _fit_cell(vectors: Vectors, row_indices: Indices, query_count: float) -> Cel
     for count in min(2, len(ranks)), len(ranks):
         axes = _find_principal_axes(offsets, min(ranks[count - 1] + 8, dimension))
         fractions = _estimate_candidate_fractions(offsets, axes, ranks[:count])
-        costs = scan_costs[:count] + REFINEMENT_COST * fractions
+        costs = scan_costs[:count] + refinement_cost * fractions
         if costs.min() <= scan_costs[count:].min(initial=np.inf):
             break
-    if costs.min() >= dimension:
+    if costs.min() >= IDENTITY_COST_FACTOR * dimension:
         return CellModel(center, None, unit, 0)
     axes = axes[:, : ranks[costs.argmin()]]
     residuals = _compute_squared_norms(offsets) - _compute_squared_norms(offsets @ axes)

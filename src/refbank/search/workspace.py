@@ -46,6 +46,7 @@ SLOT = StructType(
     residual_high=float32,
     error=float32,  # of the int8 coordinates
     box_error=float32,  # of the float32 coordinates
+    norm=float32,  # of the offset from the center
     box_floor=float32,  # leaves with a squared box distance in (box_floor, box_limit] are scanned
     box_limit=float32,
     nibble_factor=float32,
@@ -157,3 +158,14 @@ def borrow_workspace(width: int, column_count: int) -> Iterator[Struct]:
         workspace = _allocate_workspace(idle_width, idle_column_count)
     yield workspace
     _idle_workspaces.append((idle_width, idle_column_count, workspace))
+
+
+def collect_counters() -> dict[str, int]:
+    """Return and reset the work done by finished searches. Call it while no search is running."""
+    totals = dict.fromkeys(COUNTERS.fields, 0)
+    for _, _, workspace in _idle_workspaces:
+        counters = workspace.get_field("counters")
+        for name in totals:
+            totals[name] += int(counters[name][0])
+        counters.fill(0)
+    return totals

@@ -10,7 +10,7 @@ from refbank.protocol.routing import Router
 from refbank.testing.mixture import Mixture
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=300, deadline=None)
 @given(
     seed=st.integers(0, 2**32),
     dimension=st.sampled_from([1, 2, 3, 17, 256]),
@@ -20,15 +20,25 @@ from refbank.testing.mixture import Mixture
     offset=st.sampled_from([0.0, 1e6]),
     is_lattice=st.booleans(),
     has_outlier=st.booleans(),
+    cluster_count=st.sampled_from([1, 3, 50]),
 )
 def test_bounds_never_exceed_the_distance_to_a_row_of_the_shard(
-    seed, dimension, training_count, shard_count, scale, offset, is_lattice, has_outlier
+    seed,
+    dimension,
+    training_count,
+    shard_count,
+    scale,
+    offset,
+    is_lattice,
+    has_outlier,
+    cluster_count,
 ):
     values = np.random.default_rng(seed).standard_normal((350, dimension))
     rows = ((np.round(values) if is_lattice else values) * scale + offset).astype(np.float32)
     if has_outlier:
         rows[0] = 1e16
-    router = Router.decode(b"".join(Router.train(rows[:training_count], shard_count).encode()))
+    router = Router.train(rows[:training_count], shard_count, 1, rows[:cluster_count])
+    router = Router.decode(b"".join(router.encode()))
     shards = router.assign_shards(rows)
     patches = np.concatenate([rows[:30], np.nextafter(rows[30:60], np.float32(np.inf))])
     home_shards, bounds = router.route_patches(patches)
@@ -37,10 +47,11 @@ def test_bounds_never_exceed_the_distance_to_a_row_of_the_shard(
     assert (bounds[np.arange(len(patches)), home_shards] == 0).all()
 
 
-def test_shards_are_balanced_and_bounds_exclude_most_of_them():
+@pytest.mark.parametrize("cluster_count", [1, 1024])
+def test_shards_are_balanced_and_bounds_exclude_most_of_them(cluster_count):
     mixture = Mixture("clustered", 0)
     rows, patches = mixture.sample_patches(10_000, 0, 0), mixture.sample_patches(100, 0, 1)
-    router = Router.train(rows, 5)
+    router = Router.train(rows, 5, 2, mixture._means[:cluster_count])
     assert np.bincount(router.assign_shards(rows)).max() < 1.2 * len(rows) / 5
     distances = np.array([np.linalg.norm(rows - patch, axis=1).min() for patch in patches])
     assert (router.route_patches(patches)[1] <= distances[:, None]).sum(axis=1).mean() < 2.5

@@ -8,6 +8,9 @@ covers underflow. For a row x in cell a at distance t from a patch q, and any ce
     f_a(q) - f_h(q) = f_a(x) - f_h(x) + 2 (x - q).(c_a - c_h)
                    <= e_a(|q| + t) + e_h(|q| + t) + 2 t |c_a - c_h|.
 
+A center can have a height: one more coordinate, in which rows and patches are 0. It adds to |c|
+and so shrinks the cell, but does not count in |c_a - c_h|.
+
 Solving for t gives the lower bound. It needs no statistics of the rows, so it holds for every
 version that uses the router.
 """
@@ -33,6 +36,9 @@ _CELLS_PER_SHARD = 32  # the granularity to which a large cell is split
 _MAX_CELL_COUNT = 4096
 _MIN_ROWS_PER_CELL = 8
 _ITERATION_COUNT = 4
+_BALANCING_ROW_COUNT = 16_384
+_MAX_BALANCED_CELL_COUNT = 8  # more cells converge slowly
+_CONNECTED_FRACTION = 0.9
 _BLOCK_ROW_COUNT = 1024
 _UNDERFLOW_ERROR = 2.0**-110
 
@@ -45,10 +51,17 @@ def _compute_squared_norms(rows: Vectors) -> Distances:
 
 
 def _assign_cells(
-    vectors: Vectors, origin: Vectors, centers: Vectors, thread_count: int
+    vectors: Vectors,
+    origin: Vectors,
+    centers: Vectors,
+    thread_count: int,
+    heights: Vectors | float = 0.0,
 ) -> Indices:
     cells = np.zeros(len(vectors), np.int64)
-    weights, terms = -2 * centers.T, _compute_squared_norms(centers).astype(np.float32)
+    weights, terms = (
+        -2 * centers.T,
+        (_compute_squared_norms(centers) + np.square(heights, dtype=np.float64)).astype(np.float32),
+    )
 
     def assign_block(start: int) -> None:
         block = slice(start, start + _BLOCK_ROW_COUNT)
@@ -70,6 +83,24 @@ def _run_kmeans(rows: Vectors, origin: Vectors, cell_count: int, thread_count: i
     return centers
 
 
+def _run_balanced_kmeans(points: Vectors, cell_count: int) -> tuple[Vectors, Vectors]:
+    """Return the centers and heights of cells with equal shares of the shuffled `points`."""
+    centers, biases = points[:cell_count].copy(), np.zeros(cell_count)
+    for iteration in range(3 * _ITERATION_COUNT):
+        scores = _compute_squared_norms(centers) - 2 * points @ centers.T
+        # Move each bias halfway to the value at which its cell would get its share.
+        for _ in range(_ITERATION_COUNT):
+            biased = scores + biases
+            best, second = np.partition(biased, 1, axis=1)[:, :2].T[:, :, None]
+            margins = np.where(biased == best, second, best) - biased
+            biases += np.quantile(margins, 1 - 1 / cell_count, axis=0) / 2
+        cells = (scores + biases).argmin(axis=1)
+        if iteration < 2 * _ITERATION_COUNT:  # The later iterations only balance.
+            for cell in np.unique(cells):
+                centers[cell] = points[cells == cell].mean(axis=0)
+    return centers, np.minimum(np.sqrt(biases - biases.min()), MAX_MAGNITUDE).astype(np.float32)
+
+
 def _group_cells(centers: Vectors, sizes: Indices, shard_count: int) -> Indices:
     """Return each cell's shard, by recursive balanced cuts across the principal axis."""
     shards = np.zeros(len(centers), np.int64)
@@ -89,24 +120,33 @@ def _group_cells(centers: Vectors, sizes: Indices, shard_count: int) -> Indices:
 
 class Router:
     def __init__(
-        self, origin: Vectors, centers: Vectors, cell_shards: Indices, shard_count: int
+        self,
+        origin: Vectors,
+        centers: Vectors,
+        cell_shards: Indices,
+        shard_count: int,
+        heights: Vectors | float = 0.0,
     ) -> None:
         """`centers` are relative to `origin`, and `cell_shards` is ascending."""
         self.shard_count = shard_count
         self._origin, self._centers, self._cell_shards = origin, centers, cell_shards
+        self._heights = np.full(len(centers), heights, np.float32)
         self._used_shards, self._first_cells = np.unique(cell_shards, return_index=True)
 
     @functools.cached_property
-    def _bound_terms(self) -> tuple[Vectors, Distances, Vectors]:
-        """The score matrix, g |c| of each cell, and the reciprocal slope in t of each pair."""
-        centers, squared_norms = self._centers, _compute_squared_norms(self._centers)
-        error_scales = 2 * (len(self._origin) + 4) * 2.0**-24 * np.sqrt(squared_norms) + 2.0**-120
-        wide_centers = centers.astype(np.float64)
-        sums = squared_norms[:, None] + squared_norms
-        gaps = np.sqrt((1 + 1e-11) * sums - 2 * wide_centers @ wide_centers.T)
-        slopes = np.maximum(2 * (gaps + error_scales[:, None] + error_scales), 2.0**-50)
+    def _bound_terms(self) -> tuple[Vectors, Distances, Distances, Vectors]:
+        """The score matrix, e_c(0) and g |c| of each cell, and 1 / slope in t of each pair."""
+        centers = self._centers.astype(np.float64)
+        flat_norms = _compute_squared_norms(self._centers)
+        squared_norms = flat_norms + np.square(self._heights, dtype=np.float64)
+        scales = 2 * (len(self._origin) + 4) * 2.0**-24 * np.sqrt(squared_norms) + 2.0**-120
+        errors = scales * np.sqrt(squared_norms) + _UNDERFLOW_ERROR
+        # (q, |q|, 1) times this is f_c(q) - 2 e_c(|q|): for this score's error and the row's.
+        weights = np.vstack([-2 * centers.T, -4 * scales, squared_norms - 2 * errors], dtype="f4")
+        gaps = np.sqrt((1 + 1e-11) * (flat_norms[:, None] + flat_norms) - 2 * centers @ centers.T)
+        slopes = np.maximum(2 * (gaps + scales[:, None] + scales), 2.0**-50)
         # The factor covers the remaining roundings, and those of the compared distances.
-        return -2 * centers.T, error_scales, ((1 - 1e-5) / slopes).astype(np.float32)
+        return weights, errors, scales, ((1 - 1e-5) / slopes).astype(np.float32)
 
     @classmethod
     def train(
@@ -119,7 +159,8 @@ class Router:
         """Return a balanced router for `vectors`, which may be empty.
 
         Each of `cluster_centers` gets one cell, so that no shard boundary cuts its cluster. Only
-        a cell with more than half a shard's rows is split, by k-means.
+        a cell with more than half a shard's rows is split, by k-means. If the rows form
+        one cluster and the shards are few, each is one convex cell, which has less boundary.
         """
         sample = vectors[np.random.default_rng(0).permutation(len(vectors))[:_TRAINING_ROW_COUNT]]
         centers = np.zeros((1, vectors.shape[1]), np.float32)
@@ -130,6 +171,14 @@ class Router:
             centers = cluster_centers[: _MAX_CELL_COUNT * 3 // 4] - origin
         cells = _assign_cells(sample, origin, centers, thread_count)
         is_large = np.bincount(cells, minlength=len(centers)) > len(sample) / (2 * shard_count)
+        is_connected = np.bincount(cells).max() > _CONNECTED_FRACTION * len(sample)
+        if is_connected and shard_count <= min(
+            len(sample) // _MIN_ROWS_PER_CELL, _MAX_BALANCED_CELL_COUNT
+        ):
+            centers, heights = _run_balanced_kmeans(
+                sample[:_BALANCING_ROW_COUNT] - origin, shard_count
+            )
+            return cls(origin, centers, np.arange(shard_count), shard_count, heights)
         if len(rows := sample[is_large[cells]]):
             cell_count = min(_CELLS_PER_SHARD * shard_count, _MAX_CELL_COUNT // 4)
             cell_count = min(cell_count * len(rows) // len(sample), len(rows) // _MIN_ROWS_PER_CELL)
@@ -142,10 +191,10 @@ class Router:
 
     def encode(self) -> list[bytes | memoryview]:
         """Return a float32 `.npy` matrix. Row 0 is (format version, shard count, origin), and
-        each further row is (0, shard, center)."""
+        each further row is (height, shard, center)."""
         matrix = np.zeros((1 + len(self._centers), 2 + len(self._origin)), "<f4")
         matrix[0, :2], matrix[0, 2:] = (ROUTER_FORMAT_VERSION, self.shard_count), self._origin
-        matrix[1:, 1], matrix[1:, 2:] = self._cell_shards, self._centers
+        matrix[1:] = np.c_[self._heights, self._cell_shards, self._centers]
         return encode_array(matrix)
 
     @classmethod
@@ -168,22 +217,17 @@ class Router:
             raise InvalidInputError(
                 f"the router's cells do not have ascending shards below shard_count={shard_count}"
             )
-        return cls(matrix[0, 2:].copy(), matrix[1:, 2:].copy(), shards, shard_count)
+        return cls(matrix[0, 2:].copy(), matrix[1:, 2:].copy(), shards, shard_count, matrix[1:, 0])
 
     def assign_shards(self, vectors: Vectors, thread_count: int = 1) -> Indices:
         """Return each row's shard. For a row on a boundary, either side is valid."""
-        return self._cell_shards[_assign_cells(vectors, self._origin, self._centers, thread_count)]
+        cells = _assign_cells(vectors, self._origin, self._centers, thread_count, self._heights)
+        return self._cell_shards[cells]
 
     def route_patches(self, patches: Vectors) -> tuple[Indices, Distances]:
         """Return each patch's home shard, and lower bounds of shape (patch_count, shard_count) on
         its distance to any row that `assign_shards` puts in each shard."""
-        weights, error_scales, inverse_slopes = self._bound_terms
-        squared_norms = _compute_squared_norms(self._centers)
-        fixed_errors = error_scales * np.sqrt(squared_norms) + _UNDERFLOW_ERROR
-        # One product gives f_a(q) - 2 e_a(|q|): the error of this score and that of the row's.
-        weights = np.vstack(
-            [weights, -4 * error_scales, squared_norms - 2 * fixed_errors], dtype="f4"
-        )
+        weights, fixed_errors, error_scales, inverse_slopes = self._bound_terms
         home_shards = np.empty(len(patches), np.int64)
         bounds = np.full((len(patches), self.shard_count), np.inf)
         for start in range(0, len(patches), _BLOCK_ROW_COUNT):

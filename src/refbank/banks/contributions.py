@@ -9,7 +9,6 @@ which the ledger holds, so a record of another blob or another offset fails too.
 from __future__ import annotations
 
 import os
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn
 
 import numpy as np
@@ -78,10 +77,7 @@ def read_contribution(blobs: BlobStore, digest: str) -> Vectors:
 class VectorReader:
     """Reads acknowledged vectors by ID. It keeps nothing in memory but the table."""
 
-    def __init__(
-        self, blobs: BlobStore, table: ContributionTable, dimension: int, thread_count: int = 1
-    ) -> None:
-        self._thread_count = thread_count
+    def __init__(self, blobs: BlobStore, table: ContributionTable, dimension: int) -> None:
         self._blobs, self._table, self.dimension = blobs, table, dimension
         self._first_ids = np.ascontiguousarray(table["first_vector_id"])
         first_id = int(self._first_ids[0]) if len(table) else 0
@@ -99,13 +95,10 @@ class VectorReader:
         vectors = np.empty((len(vector_ids), self.dimension), np.float32)
         order = np.argsort(vector_ids, kind="stable")
         batch_size = _BATCH_BYTES // self._record_bytes
-
-        def copy_batch(offset: int) -> None:
+        # One thread: with several, the short reads contend for the GIL and take 5 times longer.
+        for offset in range(0, len(order), batch_size):
             positions = order[offset : offset + batch_size]
             vectors[positions] = self._read_batch(vector_ids[positions])
-
-        with ThreadPoolExecutor(self._thread_count) as executor:
-            list(executor.map(copy_batch, range(0, len(order), batch_size)))
         return vectors
 
     def _read_batch(self, vector_ids: VectorIds) -> Vectors:

@@ -83,7 +83,7 @@ def run_merge_task(
         (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
         for leaf in task.leaves
     ]
-    reader = VectorReader(blobs, table, task.dimension, thread_count)
+    reader = VectorReader(blobs, table, task.dimension)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
     indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
@@ -166,7 +166,7 @@ def build_draft(
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
-    reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
+    reader = VectorReader(blobs, ledger.table, part_type.dimension)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
     elif recompute:

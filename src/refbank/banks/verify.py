@@ -63,7 +63,7 @@ class _Verifier:
         self._entries = [entry for chunk in self._chunks for entry in chunk.entries]
         self._retracted_ids = {r.contribution_id for c in self._chunks for r in c.retractions}
         table = create_table(self._entries, manifest.version)
-        self._reader = VectorReader(store.blobs, table, manifest.dimension, thread_count)
+        self._reader = VectorReader(store.blobs, table, manifest.dimension)
 
     def _advance_progress(self, vector_count: int) -> None:
         self._completed_count += vector_count

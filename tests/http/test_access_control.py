@@ -109,6 +109,19 @@ def test_revocation_reaches_every_node(send_request, shared_cluster, admin_clien
         assert send_request("GET", "/v1/part-types", token=kept.token, index=index).status == 200
 
 
+def test_revocation_ends_scoring_on_an_open_connection(
+    shared_cluster, admin_client, published_bank
+):
+    issued = admin_client.create_credential("station", "s1")
+    station = shared_cluster.create_client(issued.token)
+    station.score_patches("published", published_bank.rows)
+    admin_client.revoke_credential(issued.credential.credential_id)
+    deadline = time.monotonic() + 60
+    with pytest.raises(errors.AuthenticationError, match="revoked"):
+        while time.monotonic() < deadline:
+            station.score_patches("published", published_bank.rows)
+
+
 @pytest.fixture(scope="module")
 def tls_cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("tls"), 3, "etcd", tls=True) as cluster:

@@ -71,6 +71,7 @@ async def measure_method(client, label, score, parts, expected):
 
     for part in parts[:10]:
         await score(part)
+    await asyncio.sleep(3)
     idle_start = await get_server_seconds()
     await asyncio.sleep(3)
     server_start = await get_server_seconds()
@@ -163,9 +164,7 @@ def main():
             scoring_node_count=8,
             tls=arguments.tls,
             # The storage node gets no shards, so that as a gateway it always forwards.
-            config_overrides=lambda index: (
-                {"scoring_thread_count": 1} | ({"shard_memory_bytes": 1} if index == 0 else {})
-            ),
+            config_overrides=lambda index: {"shard_memory_bytes": 1} if index == 0 else {},
         ) as cluster,
     ):
         uvloop.run(run_benchmark(cluster, arguments))

@@ -20,8 +20,8 @@ from search_workloads import (
 )
 from threadpoolctl import threadpool_limits
 
+from refbank.banks.layout import train_router
 from refbank.coreset import select_greedy
-from refbank.protocol.routing import Router
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.search.compiler import INSTRUCTION_SET
 from refbank.search.workspace import collect_counters
@@ -53,7 +53,7 @@ def compare_layouts(rows, parts, layouts):
 
 
 def build_shards(rows):
-    shards = Router.train(rows, SHARD_COUNT).assign_shards(rows)
+    shards = train_router(rows[::32].copy(), SHARD_COUNT, 1).assign_shards(rows)
     members = [np.flatnonzero(shards == shard) for shard in range(SHARD_COUNT)]
     return [ExactIndex.build(rows[row_ids], row_ids=row_ids) for row_ids in members]
 

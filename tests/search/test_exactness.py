@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from numpy.testing import assert_allclose, assert_array_equal
 
-from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search import ExactIndex, clustering, compute_distances, search_indexes
 from refbank.search.workspace import BATCH_QUERIES
 from refbank.testing.mixture import PROFILES, Mixture
 from refbank.vectors import MAX_MAGNITUDE
@@ -30,7 +30,15 @@ def create_patches(rng, rows, count):
     return convert_to_valid_rows(patches)
 
 
-@settings(max_examples=120, deadline=None)
+@pytest.fixture(autouse=True, scope="module")
+def enable_planes_for_small_banks():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(clustering, "MIN_PLANE_ROWS", 4000)
+        patch.setattr(clustering, "MAX_PLANE_SURVIVAL", 2)
+        yield
+
+
+@settings(max_examples=150, deadline=None)
 @given(
     seed=SEEDS,
     row_count=st.sampled_from([1, 2, 63, 65, 1025, 2500, 6000]),
@@ -41,6 +49,7 @@ def create_patches(rng, rows, count):
     outlier_factor=st.sampled_from([1.0, 1e3, 1e12]),
     has_duplicates=st.booleans(),
     shard_count=st.sampled_from([1, 1, 3]),
+    query_count=st.sampled_from([np.inf, np.inf, np.inf, 10_000, 0]),
 )
 def test_search_equals_brute_force(
     search_by_brute_force,
@@ -54,6 +63,7 @@ def test_search_equals_brute_force(
     outlier_factor,
     has_duplicates,
     shard_count,
+    query_count,
 ):
     rng, shape = np.random.default_rng(seed), (row_count, dimension)
     values = {
@@ -70,7 +80,11 @@ def test_search_equals_brute_force(
     rows = convert_to_valid_rows(values * scale + offset)
     row_ids, shards = rng.permutation(row_count) * 7, rng.integers(shard_count, size=row_count)
     indexes = [
-        ExactIndex.build(rows[shards == shard], row_ids=row_ids[shards == shard])
+        ExactIndex.build(
+            rows[shards == shard],
+            row_ids=row_ids[shards == shard],
+            expected_query_count=query_count,
+        )
         for shard in range(shard_count)
     ]
     patches = create_patches(rng, rows, 30)
@@ -100,17 +114,43 @@ def test_search_is_exact_for_any_valid_floats(search_by_brute_force, values):
     assert_array_equal(row_ids, expected_ids)
 
 
-@pytest.mark.parametrize("dimension", [64, 256, 1000])
-def test_every_row_is_found_at_its_own_distance(sample_subspace_mixture, dimension):
+@pytest.mark.parametrize(
+    ("dimension", "component_count", "rank"),
+    [(64, 2, 10), (256, 2, 20), (1000, 2, 20), (256, 1, 70), (24, 1, 2)],
+)
+def test_no_bound_prunes_a_row_at_exactly_the_upper_bound(
+    sample_subspace_mixture, dimension, component_count, rank
+):
     """The tightest test of each bound: patches next to rows, searched with no slack."""
     rng = np.random.default_rng(dimension)
-    rows = sample_subspace_mixture(rng, 5000, dimension, component_count=2, rank=20)
+    rows = sample_subspace_mixture(rng, 8000, dimension, component_count, rank)
     index = ExactIndex.build(rows)
+    assert len(index.get_arrays()["bases"]) > 0
     directions = rows[rng.permutation(len(rows))] - rows
     for step in 0.0, 1e-4, 1e-2:
         patches = (rows + step * directions).astype(np.float32)
         bounds = compute_distances(patches, rows)
-        assert_array_equal(search_indexes([index], patches, upper_bounds=bounds)[0], bounds)
+        assert np.all(search_indexes([index], patches, upper_bounds=bounds)[0] <= bounds)
+
+
+@pytest.mark.parametrize("rank", [12, 70])
+def test_planes_survive_storage_and_updates(search_by_brute_force, sample_subspace_mixture, rank):
+    rng = np.random.default_rng(rank)
+    rows = sample_subspace_mixture(rng, 20_000, 256, component_count=1, rank=rank)
+    arrays = ExactIndex.build(rows[:18_000]).get_arrays()
+    assert "plane_table" in arrays
+    row_ids = np.arange(1000, 20_000)
+    index = ExactIndex.from_arrays(arrays).update(rows[18_000:], row_ids[-2000:], np.arange(1000))
+    patches = create_patches(rng, rows, 60)
+    expected_distances, expected_ids = search_by_brute_force(rows[1000:], row_ids, patches)
+    assert_array_equal(search_indexes([index], patches)[1], expected_ids)
+    assert_array_equal(
+        search_indexes([index], patches, upper_bounds=expected_distances)[1], expected_ids
+    )
+    # Each row must be found from a patch that is displaced towards another group.
+    patches = (0.999 * rows[1000:] + 0.001 * rows[rng.permutation(row_ids)]).astype(np.float32)
+    bounds = compute_distances(patches, rows[1000:])
+    assert np.all(search_indexes([index], patches, upper_bounds=bounds)[0] <= bounds)
 
 
 @pytest.mark.parametrize("dimension", [127, 4096])

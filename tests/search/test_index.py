@@ -14,6 +14,8 @@ from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, compute_distances, search_indexes
+from refbank.search.workspace import collect_counters
+from refbank.testing.mixture import PROFILES, Mixture
 
 DIMENSION = 96
 
@@ -172,6 +174,22 @@ def test_update_chains_equal_brute_force(
         assert_array_equal(index.get_vectors(row_ids), rows)
         expected = search_by_brute_force(rows, row_ids, patches)
         assert_results_equal(search_indexes([index], patches), expected)
+
+
+@pytest.mark.parametrize("profile", PROFILES)
+def test_memory_stays_within_its_budget(profile):
+    rows = Mixture(profile, 0).sample_patches(60_000, 0, 0)
+    arrays = ExactIndex.build(rows).get_arrays()
+    assert sum(array.nbytes for array in arrays.values()) <= 1.3 * rows.nbytes
+
+
+def test_bounds_leave_few_rows_to_verify(bank):
+    _, patches, index = bank
+    collect_counters()
+    search_indexes([index], patches[25:])
+    counters = collect_counters()
+    assert counters["leaf_scans"] * 64 < 0.15 * len(patches) * index.row_count
+    assert counters["verifications"] < 10 * len(patches)
 
 
 def test_removal_shares_the_base_arrays(bank):

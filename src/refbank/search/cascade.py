@@ -7,6 +7,13 @@ from typing import Any
 import numpy as np
 from numba import int64
 
+from refbank.search.boxes import (
+    count_group_blocks,
+    get_box_limit,
+    measure_boxes,
+    scan_chunk,
+    seed_slots,
+)
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.compiler import compile_entry_point, compile_function, compile_inline
 from refbank.search.encoding import NIBBLE_MIDPOINT
@@ -17,6 +24,7 @@ from refbank.search.layout import (
     PANEL_AXES,
     ROW_CODE_LIMIT,
 )
+from refbank.search.planes import bound_groups
 from refbank.search.products import QUERY_CODE_LIMIT
 from refbank.search.projection import (
     INFINITY,
@@ -31,13 +39,6 @@ from refbank.search.projection import (
     quantize_values,
 )
 from refbank.search.refinement import update_bound, update_slot
-from refbank.search.scan import (
-    count_group_blocks,
-    get_box_limit,
-    measure_boxes,
-    scan_chunk,
-    seed_slots,
-)
 from refbank.search.simd import (
     compare_at_most,
     find_first_bit,
@@ -121,8 +122,11 @@ def _search_cell(
         leaf_count = segment.chunks[cell_index].leaf_count
         if leaf_count == 0:
             continue
+        has_planes = segment_index == 0 and cell_index == part.plane_cell
+        if has_planes:
+            bound_groups(search, part.planes, slot_count)
         if is_near and segment_index == 0:
-            seed_slots(search, partition, segment, cell_index, slot_count)
+            seed_slots(search, partition, segment, cell_index, slot_count, has_planes)
         has_near_pass = is_near and has_basis and leaf_count >= MIN_TWO_PASS_LEAVES
         for is_last_pass in (False, True):
             if search.is_seed_only if is_last_pass else not has_near_pass:
@@ -133,7 +137,7 @@ def _search_cell(
                 slot.box_limit = get_box_limit(workspace, slot)
                 if not is_last_pass:
                     slot.box_limit *= NEAR_LEAF_FRACTION
-            scan_chunk(search, partition, segment, cell_index, slot_count)
+            scan_chunk(search, partition, segment, cell_index, slot_count, has_planes)
 
 
 @compile_inline
@@ -231,6 +235,7 @@ def _search_cells(search: StructPointer, members: Pointer, is_near: bool) -> Non
                 if chunk.leaf_count:
                     prefetch_bytes(segment.boxes + chunk.box_start, 4 * BOX_BLOCK_SIZE)
                     prefetch_bytes(segment.leaves[chunk.leaf_start], 128)
+                    prefetch_bytes(segment.group_leaves + chunk.group_start, 1)
                     prefetch_bytes(segment.live_masks + chunk.leaf_start, 128)
             _search_cell(search, part, cell_index, member_count, is_near)
         members = members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS

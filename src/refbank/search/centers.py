@@ -106,6 +106,13 @@ class CenterCodes:
         blocks[:] = words.reshape(block_count, LEAF_ROWS, -1).transpose(0, 2, 1).ravel()
         return cls(dimension, origin, blocks.view(np.uint8), errors[:count].astype(np.float32))
 
+    def decode_offsets(self) -> NDArray[np.float64]:
+        """Return the quantized centers relative to `origin`, without rounding."""
+        words = self.blocks.view(np.uint32).reshape(self.block_count, -1, LEAF_ROWS)
+        words = np.concatenate(words.transpose(0, 2, 1))[: len(self.errors)].copy()
+        codes = words.view(np.uint8)[:, 8:].astype(np.float64) - CODE_OFFSET
+        return codes * words.view(np.float32)[:, 1:2]
+
     @property
     def block_count(self) -> int:
         return count_blocks(len(self.errors), LEAF_ROWS)

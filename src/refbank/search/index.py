@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from refbank.errors import InvalidInputError
 from refbank.search.distances import compute_distances
 from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows
+from refbank.search.planes import Planes
 from refbank.search.query import Search
 from refbank.search.segment import Segment
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
@@ -145,7 +147,7 @@ class ExactIndex:
                 is_live, positions = segment.find_rows(row_ids)
                 segments.append(segment.remove_rows(positions))
                 is_found |= is_live
-            parts.append(Part(part.partition, tuple(segments)))
+            parts.append(replace(part, segments=tuple(segments)))
         _require_found(row_ids, is_found, "removed_row_ids")
         return [part for part in parts if part.live_count]
 
@@ -233,4 +235,5 @@ def compile_kernels() -> None:
     """Compile every kernel, or load it from the cache."""
     rows = np.eye(2, dtype=np.float32)
     ExactIndex.build(rows).update(rows[:1], [2], []).search(rows)
+    Planes.encode(ExactIndex.build(rows)._get_segments()[0], 0, 1)
     compute_distances(rows, rows)

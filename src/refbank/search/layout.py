@@ -2,7 +2,7 @@
 
 A partition divides rows into cells. A cell has a center and either a basis of principal axes or
 the identity basis. A segment holds rows encoded in the cells of one partition; its rows in one
-cell are a chunk. A chunk is a sequence of leaves of 64 rows, and 16 leaves form a group.
+cell are a chunk. A chunk is a sequence of leaves of at most 64 rows, in groups of at most 16.
 """
 
 from __future__ import annotations
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from refbank.search.compiler import compile_inline
 from refbank.search.structs import Pointer, StructPointer, StructType
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 LEAF_ROWS = 64
 # A leaf is float32 norms[64], float32 residuals[64], then uint8 codes[rank / 4][64][4].
@@ -72,6 +72,8 @@ CHUNK = StructType(
     row_start=int64,
     leaf_start=int64,
     leaf_count=int64,
+    group_start=int64,
+    group_count=int64,
     code_start=int64,
     box_start=int64,
     residual_start=int64,
@@ -85,6 +87,7 @@ SEGMENT = StructType(
     "Segment",
     chunks=CHUNK,
     leaves=LEAF,
+    group_leaves=CPointer(int32),  # each group's first leaf, counted from the chunk's first
     live_masks=CPointer(int64),  # per leaf; a bit is clear for padding and for a removed row
     boxes=CPointer(float32),
     codes=CPointer(uint8),
@@ -93,6 +96,12 @@ SEGMENT = StructType(
     vectors=CPointer(float32),
     row_ids=CPointer(int64),
 )
+PLANES = StructType(
+    "Planes",
+    center_codes=CENTER_CODES,  # one center per group
+    table=CPointer(int16),  # [anchor][support, slope][group], rounded up
+    scales=CPointer(float32),  # [anchor][support, slope]
+)
 PART = StructType(
     "Part",
     partition=PARTITION,
@@ -100,6 +109,8 @@ PART = StructType(
     radii=CPointer(float32),  # per cell; covers every segment and the center's code error
     segment_count=int64,
     segments=SEGMENT,
+    plane_cell=int64,  # the cell that has `planes` in the first segment, or -1
+    planes=PLANES,
 )
 
 Count = TypeVar("Count", int, NDArray[np.int64])

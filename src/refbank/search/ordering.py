@@ -13,6 +13,7 @@ from refbank.search.compiler import compile_entry_point, compile_function
 from refbank.search.layout import BOX_AXES, GROUP_ROWS, LEAF_ROWS
 from refbank.search.partition import (
     MEASUREMENT_COUNT,
+    NORM_COLUMN,
     RESIDUAL_COLUMN,
     Indices,
     Partition,
@@ -31,24 +32,31 @@ ORDER_TASK = StructType(
     measurements=CPointer(float32),
     positions=CPointer(int64),
     keys=CPointer(float32),
-    cell_count=int64,
-    cell_starts=CPointer(int64),
+    run_count=int64,
+    run_starts=CPointer(int64),
     outlier_counts=CPointer(int64),
     stack=CPointer(int64),
 )
 
 
 def order_rows(
-    partition: Partition, vectors: Vectors, labels: Indices, thread_count: int
-) -> tuple[Indices, NDArray[np.float32]]:
-    """Return the row indices in storage order, and the rows' measurements in label order."""
-    by_label = sort_labels(labels)
-    labels, cell_count = labels[by_label], len(partition.cells)
+    partition: Partition, vectors: Vectors, labels: Indices, clusters: Indices, thread_count: int
+) -> tuple[Indices, Indices, NDArray[np.float32]]:
+    """Return the row indices in storage order, where each run starts, and each cell's radius.
+
+    A run is the rows with one cell in `labels` and one cluster, and is ordered as one tree.
+    """
+    run_labels = labels * (clusters.max() + 1) + clusters
+    by_label = sort_labels(run_labels)
+    labels = labels[by_label]
+    run_starts = np.flatnonzero(np.diff(run_labels[by_label], prepend=-1, append=-1))
     measurements = partition.measure_rows(vectors, by_label, labels, thread_count)
+    radii = np.zeros(len(partition.cells), np.float32)
+    run_radii = np.maximum.reduceat(measurements[:, NORM_COLUMN], run_starts[:-1])
+    np.maximum.at(radii, labels[run_starts[:-1]], run_radii)
     limits = OUTLIER_RATIO * partition.cells["typical_residual"]
     is_outlier = measurements[:, RESIDUAL_COLUMN] > limits[labels]
-    outlier_counts = np.bincount(labels[is_outlier], minlength=cell_count)
-    cell_starts = np.searchsorted(labels, np.arange(cell_count + 1))
+    outlier_counts = np.add.reduceat(is_outlier, run_starts[:-1], dtype=np.int64)
     positions, keys = np.arange(len(labels)), np.empty(len(labels), np.float32)
 
     def process_range(start: int, end: int) -> None:
@@ -57,15 +65,15 @@ def order_rows(
             measurements=measurements,
             positions=positions,
             keys=keys,
-            cell_count=end - start,
-            cell_starts=cell_starts[start:],
+            run_count=end - start,
+            run_starts=run_starts[start:],
             outlier_counts=outlier_counts[start:],
             stack=np.empty(256, np.int64),
-        ).run_kernel(_order_cells)
+        ).run_kernel(_order_runs)
 
-    min_cell_count = 1 + cell_count * MIN_THREAD_ROWS // len(labels)
-    run_in_ranges(process_range, cell_count, min_cell_count, thread_count)
-    return by_label[positions], measurements
+    min_run_count = 1 + len(outlier_counts) * MIN_THREAD_ROWS // len(labels)
+    run_in_ranges(process_range, len(outlier_counts), min_run_count, thread_count)
+    return by_label[positions], run_starts, radii
 
 
 @compile_function
@@ -108,14 +116,14 @@ def _split_range(task: Any, axis: int, start: int, middle: int, end: int) -> Non
 
 
 @compile_entry_point
-def _order_cells(argument: Any) -> None:
+def _order_runs(argument: Any) -> None:
     task = view_struct(argument, ORDER_TASK)
     stack = task.stack
-    for cell in range(task.cell_count):
-        start, end = task.cell_starts[cell], task.cell_starts[cell + 1]
+    for run in range(task.run_count):
+        start, end = task.run_starts[run], task.run_starts[run + 1]
         # Outliers fill the last leaves, so that all other leaves have small residuals.
-        middle = start + ((end - start - task.outlier_counts[cell]) & -LEAF_ROWS)
-        if task.outlier_counts[cell] == 0:
+        middle = start + ((end - start - task.outlier_counts[run]) & -LEAF_ROWS)
+        if task.outlier_counts[run] == 0:
             middle = end
         elif middle > start:
             _split_range(task, int64(RESIDUAL_COLUMN), start, middle, end)

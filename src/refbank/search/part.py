@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from functools import cached_property
 from typing import Any
 
@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search.centers import CenterCodes
-from refbank.search.layout import CELL, CHUNK, LEAF, LEAF_ROWS, RESIDUAL, SEGMENT
+from refbank.search.layout import CELL, CHUNK, LEAF, LEAF_ROWS, PLANES, RESIDUAL, SEGMENT
 from refbank.search.partition import Indices, Partition
+from refbank.search.planes import Planes
 from refbank.search.segment import Segment, encode_segment
 from refbank.search.structs import Struct, allocate_aligned
 from refbank.search.training import train_partition
@@ -20,7 +21,12 @@ from refbank.vectors import VectorIds, Vectors
 
 # Each later segment or part is this many times smaller than its predecessor, or is merged with it.
 SIZE_RATIO = 4
-_RECORD_TYPES = {"cells": CELL, "chunks": CHUNK, "leaves": LEAF, "residuals": RESIDUAL}
+_RECORD_DTYPES = {
+    "cells": CELL.record_dtype,
+    "chunks": CHUNK.record_dtype,
+    "leaves": LEAF.record_dtype,
+    "residuals": RESIDUAL.record_dtype,
+}
 
 
 @dataclass(frozen=True)
@@ -29,39 +35,58 @@ class Part:
 
     partition: Partition
     segments: tuple[Segment, ...]
+    planes: Planes | None
 
     @classmethod
     def build(
         cls, vectors: Vectors, row_ids: VectorIds, thread_count: int, query_count: float = np.inf
     ) -> Part:
         """Train a partition on at least one row, and encode the rows."""
-        partition, labels = train_partition(vectors, query_count, thread_count)
-        return cls(partition, (encode_segment(partition, vectors, row_ids, labels, thread_count),))
+        partition, labels, clusters = train_partition(vectors, query_count, thread_count)
+        segment = encode_segment(partition, vectors, row_ids, labels, clusters, thread_count)
+        if not clusters.any():
+            return cls(partition, (segment,), None)
+        plane_cell = int(labels[clusters.argmax()])
+        return cls(partition, (segment,), Planes.encode(segment, plane_cell, thread_count))
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Part:
         """Wrap the result of `get_arrays` without copying it."""
-        views = {name: np.asarray(array) for name, array in arrays.items()}
-        for name, struct_type in _RECORD_TYPES.items():
-            views[name] = views[name].view(struct_type.record_dtype)
-        center_codes = CenterCodes(
-            views["vectors"].shape[1], views["origin"], views["blocks"], views["errors"]
-        )
-        partition = Partition(views["cells"], views["centers"], views["bases"], center_codes)
-        segment = Segment(**{field.name: views[field.name] for field in fields(Segment)})
-        return cls(partition, (segment,))
+
+        def load(owner_type: Any, prefix: str) -> Any:
+            values: dict[str, Any] = {}
+            for name in (field.name for field in fields(owner_type)):
+                if name == "center_codes":
+                    values[name] = load(CenterCodes, prefix + "center_")
+                elif name == "dimension":
+                    values[name] = arrays["vectors"].shape[1]
+                else:
+                    array = np.asarray(arrays[prefix + name])
+                    values[name] = array.view(_RECORD_DTYPES.get(name, array.dtype))
+            return owner_type(**values)
+
+        planes = load(Planes, "plane_") if "plane_table" in arrays else None
+        return cls(load(Partition, ""), (load(Segment, ""),), planes)
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
         """Return read-only arrays of plain dtypes for a part with one segment."""
         (segment,) = self.segments
+        owners: list[tuple[str, Any]] = [("", segment), ("", self.partition)]
+        owners.append(("center_", self.partition.center_codes))
+        if self.planes:
+            owners += [("plane_", self.planes), ("plane_center_", self.planes.center_codes)]
         arrays = {}
-        for owner in self.partition, self.partition.center_codes, segment:
-            for field in fields(owner):
-                if isinstance(array := getattr(owner, field.name), np.ndarray):
-                    view = array.view(np.uint8 if field.name in _RECORD_TYPES else array.dtype)
+        for prefix, owner in owners:
+            for name in (field.name for field in fields(owner)):
+                if isinstance(array := getattr(owner, name), np.ndarray):
+                    view = array.view(np.uint8 if name in _RECORD_DTYPES else array.dtype)
                     view.flags.writeable = False
-                    arrays[field.name] = view
+                    arrays[prefix + name] = view
         return arrays
+
+    @property
+    def plane_column_count(self) -> int:
+        return self.planes.table.shape[2] if self.planes else 0
 
     @property
     def live_count(self) -> int:
@@ -84,6 +109,8 @@ class Part:
             "radii": radii,
             "segment_count": len(self.segments),
             "segments": Struct(SEGMENT, [segment.get_fields() for segment in self.segments]),
+            "plane_cell": self.planes.cell[0] if self.planes else -1,
+            "planes": self.planes.struct if self.planes else Struct(PLANES, []),
         }
 
     def add_rows(
@@ -95,8 +122,9 @@ class Part:
             segment = segments.pop()
             labels = np.concatenate([segment.get_labels(segment.get_live_positions()), labels])
             vectors, row_ids = collect_rows([segment], vectors, row_ids)
-        segments.append(encode_segment(self.partition, vectors, row_ids, labels, thread_count))
-        return Part(self.partition, tuple(segments))
+        clusters = np.zeros_like(labels)
+        added = encode_segment(self.partition, vectors, row_ids, labels, clusters, thread_count)
+        return replace(self, segments=(*segments, added))
 
 
 def collect_rows(

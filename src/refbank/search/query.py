@@ -44,10 +44,12 @@ class Search:
         """
         parts = Struct(PART, [part.record for part in self.parts])
         column_count = sum(part.column_count for part in self.parts)
+        plane_column_count = max(part.plane_column_count for part in self.parts)
+        width = self.parts[0].partition.width
 
         def run_batch(batch: Indices | slice) -> None:
             distances, row_ids = self.distances[batch], self.row_ids[batch]
-            with borrow_workspace(self.parts[0].partition.width, column_count) as workspace:
+            with borrow_workspace(width, column_count, plane_column_count) as workspace:
                 create_struct(
                     SEARCH,
                     workspace=workspace,

@@ -15,6 +15,7 @@ from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
     CHUNK,
+    GROUP_ROWS,
     LEAF,
     LEAF_ROWS,
     RESIDUAL,
@@ -22,7 +23,7 @@ from refbank.search.layout import (
     count_blocks,
 )
 from refbank.search.ordering import order_rows
-from refbank.search.partition import NORM_COLUMN, Indices, Partition
+from refbank.search.partition import Indices, Partition
 from refbank.search.structs import allocate_aligned, create_struct
 from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import VectorIds, Vectors
@@ -34,6 +35,7 @@ class Segment:
 
     chunks: NDArray[Any]
     leaves: NDArray[Any]
+    group_leaves: NDArray[np.int32]
     live_masks: NDArray[np.int64]
     boxes: NDArray[np.float32]
     codes: NDArray[np.uint8]
@@ -81,52 +83,69 @@ class Segment:
         return replace(self, live_masks=live_masks)
 
     def _locate_bits(self, positions: Indices) -> tuple[Indices, Indices]:
-        chunks = self.chunks[self.get_labels(positions)]
-        leaves, lanes = np.divmod(positions - chunks["row_start"], LEAF_ROWS)
-        return chunks["leaf_start"] + leaves, np.int64(1) << lanes
+        leaves = np.searchsorted(self.leaves["row_start"], positions, side="right") - 1
+        return leaves, np.int64(1) << (positions - self.leaves["row_start"][leaves])
+
+    def get_group_rows(self, cell: int) -> Indices:
+        """Return the first position of each of the cell's groups, then the end of the last."""
+        chunk = self.chunks[cell]
+        leaves = self.group_leaves[chunk["group_start"] :][: chunk["group_count"]]
+        leaf_rows = np.append(self.leaves["row_start"].astype(np.int64), len(self.row_ids))
+        rows: Indices = leaf_rows[chunk["leaf_start"] + np.append(leaves, chunk["leaf_count"])]
+        return rows
 
     def get_fields(self) -> dict[str, NDArray[Any]]:
         """Return the fields of `layout.SEGMENT`."""
         return {name: getattr(self, name) for name in SEGMENT.fields}
 
 
+def _split_runs(run_starts: Indices, size: int) -> Indices:
+    """Return the first rows of the pieces of at most `size` rows into which the runs divide."""
+    counts = count_blocks(np.diff(run_starts), size)
+    numbers = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
+    starts: Indices = np.repeat(run_starts[:-1], counts) + size * numbers
+    return starts
+
+
 def encode_segment(
-    partition: Partition, vectors: Vectors, row_ids: VectorIds, labels: Indices, thread_count: int
+    partition: Partition,
+    vectors: Vectors,
+    row_ids: VectorIds,
+    labels: Indices,
+    clusters: Indices,
+    thread_count: int,
 ) -> Segment:
-    """Copy and encode at least one row; `labels` holds each row's cell."""
+    """Copy and encode at least one row. `labels` are cells, and no group mixes `clusters`."""
     cells = partition.cells
-    order, measurements = order_rows(partition, vectors, labels, thread_count)
-    row_counts = np.bincount(labels, minlength=len(cells))
-    leaf_counts = count_blocks(row_counts, LEAF_ROWS)
-    group_counts = count_blocks(leaf_counts, BOX_LANES)
+    order, run_starts, radii = order_rows(partition, vectors, labels, clusters, thread_count)
+    leaf_rows, group_rows = _split_runs(run_starts, LEAF_ROWS), _split_runs(run_starts, GROUP_ROWS)
+    leaf_cells, group_cells = labels[order[leaf_rows]], labels[order[group_rows]]
+    row_counts, leaf_counts, group_counts = (
+        np.bincount(values, minlength=len(cells)) for values in (labels, leaf_cells, group_cells)
+    )
     has_basis = cells["basis_start"] >= 0
     sizes = {
         "row_start": row_counts,
         "leaf_start": leaf_counts,
+        "group_start": group_counts,
         "code_start": leaf_counts * cells["leaf_bytes"],
         "box_start": (count_blocks(group_counts, BOX_LANES) + group_counts) * BOX_BLOCK_SIZE,
         "residual_start": row_counts * has_basis,
     }
     chunks = CHUNK.allocate(len(cells))
-    chunks["leaf_count"] = leaf_counts
+    chunks["leaf_count"], chunks["group_count"] = leaf_counts, group_counts
     for name, counts in sizes.items():
         chunks[name] = np.cumsum(counts) - counts
-    radii = np.zeros(len(cells), np.float32)
-    used = row_counts > 0
-    radii[used] = np.maximum.reduceat(measurements[:, NORM_COLUMN], chunks["row_start"][used])
-    del measurements
-
-    leaf_cells = np.repeat(np.arange(len(cells)), leaf_counts)
-    leaf_numbers = np.arange(len(leaf_cells)) - chunks["leaf_start"][leaf_cells]
-    leaves = LEAF.allocate(len(leaf_cells))
-    leaves["cell"] = leaf_cells
-    leaves["row_start"] = chunks["row_start"][leaf_cells] + LEAF_ROWS * leaf_numbers
-    leaf_sizes = np.minimum(LEAF_ROWS, row_counts[leaf_cells] - LEAF_ROWS * leaf_numbers)
+    leaves = LEAF.allocate(len(leaf_rows))
+    leaves["cell"], leaves["row_start"] = leaf_cells, leaf_rows
+    leaf_sizes = np.diff(leaf_rows, append=len(labels))
+    first_leaves = np.searchsorted(leaf_rows, group_rows)
     residual_count = sizes["residual_start"].sum()
     ordered_ids = row_ids[order]
     segment = Segment(
         chunks=chunks,
         leaves=leaves,
+        group_leaves=(first_leaves - chunks["leaf_start"][group_cells]).astype(np.int32),
         live_masks=~(np.int64(-2) << (leaf_sizes - 1)),
         boxes=allocate_aligned(sizes["box_start"].sum(), np.float32),
         codes=allocate_aligned(sizes["code_start"].sum(), np.uint8),
@@ -141,7 +160,7 @@ def encode_segment(
     leaf_boxes[:, 0], leaf_boxes[:, 1] = np.inf, -np.inf
 
     def process_range(start: int, end: int) -> None:
-        rows = slice(leaves["row_start"][start], leaves["row_start"][end - 1] + leaf_sizes[end - 1])
+        rows = slice(leaf_rows[start], leaf_rows[end - 1] + leaf_sizes[end - 1])
         # mode="raise" would write to a temporary copy first.
         np.take(vectors, order[rows], axis=0, out=segment.vectors[rows], mode="clip")
         create_struct(
@@ -156,23 +175,23 @@ def encode_segment(
         ).run_kernel(encode_leaves)
 
     run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)
-    _arrange_boxes(segment, leaf_boxes, leaf_numbers)
+    _arrange_boxes(segment, leaf_boxes, first_leaves)
     return segment
 
 
 def _arrange_boxes(
-    segment: Segment, leaf_boxes: NDArray[np.float32], leaf_numbers: Indices
+    segment: Segment, leaf_boxes: NDArray[np.float32], first_leaves: Indices
 ) -> None:
     """Write the box blocks. An unused lane is at an infinite distance from every query."""
     blocks = segment.boxes.reshape(-1, BOX_AXES, 2, BOX_LANES).transpose(0, 3, 2, 1)
     segment.boxes[:] = np.inf
-    chunks = segment.chunks[segment.leaves["cell"]]
+    chunks = segment.chunks[segment.leaves["cell"][first_leaves]]
     first_blocks = chunks["box_start"] // BOX_BLOCK_SIZE
-    groups, lanes = np.divmod(leaf_numbers, BOX_LANES)
-    group_block_counts = count_blocks(chunks["leaf_count"], BOX_LANES**2)
-    blocks[first_blocks + group_block_counts + groups, lanes] = leaf_boxes
-    starts = np.flatnonzero(lanes == 0)
-    block_numbers, group_lanes = np.divmod(groups[starts], BOX_LANES)
+    numbers = np.arange(len(first_leaves)) - chunks["group_start"]
     for side, operation in enumerate((np.minimum, np.maximum)):
-        bounds = operation.reduceat(leaf_boxes[:, side], starts)
-        blocks[first_blocks[starts] + block_numbers, group_lanes, side] = bounds
+        bounds = operation.reduceat(leaf_boxes[:, side], first_leaves)
+        blocks[first_blocks + numbers // BOX_LANES, numbers % BOX_LANES, side] = bounds
+    leaf_blocks = first_blocks + count_blocks(chunks["group_count"], BOX_LANES) + numbers
+    leaf_counts = np.diff(first_leaves, append=len(leaf_boxes))
+    lanes = np.arange(len(leaf_boxes)) - np.repeat(first_leaves, leaf_counts)
+    blocks[np.repeat(leaf_blocks, leaf_counts), lanes] = leaf_boxes

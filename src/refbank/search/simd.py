@@ -1,6 +1,6 @@
 """A fixed-width vector type for Numba. LLVM maps each operation to the target's registers.
 
-`+`, `-` and `*` work on float32 vectors, and a scalar operand is broadcast. A product may be
+`+`, `-`, `*` and `/` work on float32 vectors, and a scalar operand is broadcast. A product may be
 fused with a following sum; no operation is reordered except in the `reduce_*` functions.
 """
 
@@ -111,6 +111,7 @@ _register_operator(operator.add, "fadd")
 _register_operator(operator.iadd, "fadd")
 _register_operator(operator.sub, "fsub")
 _register_operator(operator.mul, "fmul")
+_register_operator(operator.truediv, "fdiv")
 
 
 def _define_selection(comparison: str) -> Any:

@@ -10,7 +10,7 @@ import numpy as np
 from numba import float32, float64, int8, int32, int64
 from numba.types import CPointer
 
-from refbank.search.centers import CENTER_BUFFERS, allocate_center_buffers
+from refbank.search.centers import CENTER_BATCH_ROWS, CENTER_BUFFERS, allocate_center_buffers
 from refbank.search.layout import BOX_LANES, LEAF_ROWS, PANEL_AXES, PART
 from refbank.search.projection import PROJECTION, allocate_projection
 from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct
@@ -52,6 +52,7 @@ SLOT = StructType(
     nibble_factor=float32,
     nibble_bias=float32,
     nibble_error=float32,
+    anchor=int32,  # the group with the nearest center, if the cell has planes
     query=int32,
     best_candidate=int32,
 )
@@ -87,6 +88,9 @@ WORKSPACE = StructType(
     slot_points=CPointer(float32),
     slot_codes=CPointer(int8),
     slot_offsets=CPointer(int8),
+    plane_patches=CPointer(float32),
+    plane_scores=CPointer(float32),
+    group_bounds=CPointer(float32),  # [group / 16][slot][16]
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
     group_masks=CPointer(int32),
     group_slots=CPointer(int32),
@@ -115,10 +119,10 @@ SEARCH = StructType(
     is_seed_only=int64,
 )
 
-_idle_workspaces: deque[tuple[int, int, Struct]] = deque(maxlen=64)
+_idle_workspaces: deque[tuple[list[int], Struct]] = deque(maxlen=64)
 
 
-def _allocate_workspace(width: int, column_count: int) -> Struct:
+def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
     return create_struct(
         WORKSPACE,
         counters=COUNTERS.allocate(1),
@@ -134,6 +138,9 @@ def _allocate_workspace(width: int, column_count: int) -> Struct:
         slot_points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
         slot_codes=allocate_aligned(BATCH_QUERIES * width, np.int8),
         slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
+        plane_patches=allocate_aligned(CENTER_BATCH_ROWS * width, np.float32),
+        plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
+        group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
         slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),
         group_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         group_slots=allocate_aligned(BATCH_QUERIES + 16, np.int32),
@@ -148,22 +155,22 @@ def _allocate_workspace(width: int, column_count: int) -> Struct:
 
 
 @contextmanager
-def borrow_workspace(width: int, column_count: int) -> Iterator[Struct]:
+def borrow_workspace(width: int, column_count: int, plane_column_count: int) -> Iterator[Struct]:
     """Lend a workspace to one thread. Reuse avoids page faults on several megabytes per call."""
-    idle_width, idle_column_count, workspace = 0, 0, None
+    sizes, workspace = [0, 0, 0], None
     with suppress(IndexError):
-        idle_width, idle_column_count, workspace = _idle_workspaces.pop()
-    if workspace is None or idle_width < width or idle_column_count < column_count:
-        idle_width, idle_column_count = max(idle_width, width), max(idle_column_count, column_count)
-        workspace = _allocate_workspace(idle_width, idle_column_count)
+        sizes, workspace = _idle_workspaces.pop()
+    needed_sizes = list(map(max, sizes, (width, column_count, plane_column_count)))
+    if workspace is None or needed_sizes != sizes:
+        workspace = _allocate_workspace(*needed_sizes)
     yield workspace
-    _idle_workspaces.append((idle_width, idle_column_count, workspace))
+    _idle_workspaces.append((needed_sizes, workspace))
 
 
 def collect_counters() -> dict[str, int]:
     """Return and reset the work done by finished searches. Call it while no search is running."""
     totals = dict.fromkeys(COUNTERS.fields, 0)
-    for _, _, workspace in _idle_workspaces:
+    for _, workspace in _idle_workspaces:
         counters = workspace.get_field("counters")
         for name in totals:
             totals[name] += int(counters[name][0])

@@ -1,0 +1,233 @@
+"""Selects the leaves of one chunk by their boxes and planes."""
+
+from __future__ import annotations
+
+import numpy as np
+from numba import int64
+
+from refbank.search.compiler import compile_function, compile_inline
+from refbank.search.layout import (
+    BOX_BLOCK_SIZE,
+    BOX_LANES,
+    LEAF_HEADER_BYTES,
+    LEAF_ROWS,
+    PANEL_AXES,
+    get_leaf_block,
+)
+from refbank.search.products import multiply_tile
+from refbank.search.projection import INFINITY, ZERO
+from refbank.search.refinement import (
+    verify_candidates,
+)
+from refbank.search.scan import HEAD_BYTES, compute_scores, scan_visits
+from refbank.search.simd import (
+    Vector,
+    compare_at_most,
+    convert_to_float,
+    create_zeros,
+    find_first_bit,
+    load_vector,
+    mask_with_infinity,
+    prefetch_bytes,
+    reduce_minimum,
+    select_by_bit,
+    select_maximum,
+    select_minimum,
+)
+from refbank.search.structs import Pointer, StructPointer
+from refbank.search.workspace import (
+    VISIT_THRESHOLD,
+    VISITOR_THRESHOLD,
+)
+
+SEED_LEAF_COUNT = 3
+# A query needs no seed if it has a row within this fraction of its distance to the center.
+SEEDED_BOUND_FRACTION = 0.25
+
+
+@compile_inline
+def count_group_blocks(chunk: StructPointer) -> int:
+    """Return the number of box blocks that hold the chunk's group boxes."""
+    return int((chunk.group_count + BOX_LANES - 1) >> 4)
+
+
+@compile_inline
+def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector:
+    """Return the squared distances from a projected query to the 16 boxes of `block`."""
+    bounds = block + PANEL_AXES * 2 * BOX_LANES
+    below = load_vector(bounds, BOX_LANES) - slot.residual_high
+    above = slot.residual_low - load_vector(bounds + BOX_LANES, BOX_LANES)
+    gaps = select_maximum(select_maximum(below, above), ZERO)
+    even, odd = gaps * gaps, create_zeros(BOX_LANES)
+    for axis in range(PANEL_AXES):
+        bounds = block + axis * 2 * BOX_LANES
+        nearest = select_maximum(load_vector(bounds, BOX_LANES), point[axis])
+        gaps = select_minimum(load_vector(bounds + BOX_LANES, BOX_LANES), nearest) - point[axis]
+        even, odd = odd, even + gaps * gaps
+    return even + odd
+
+
+@compile_inline
+def get_box_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
+    """Return the largest squared box distance at which the slot can improve its query now."""
+    reach = workspace.queries[slot.query].bound + slot.box_error
+    return np.float32(reach * reach)
+
+
+@compile_inline
+def _get_scan_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
+    return np.float32(min(slot.box_limit, get_box_limit(workspace, slot)))
+
+
+@compile_function
+def scan_chunk(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    cell_index: int,
+    slot_count: int,
+    has_planes: bool,
+) -> None:
+    """For each slot, scan the leaves whose squared distance bound is in (box_floor, box_limit]."""
+    workspace, chunk = search.workspace, segment.chunks[cell_index]
+    group_masks, group_slots = workspace.group_masks, workspace.group_slots
+    leaf_masks, visitors = workspace.leaf_masks, workspace.visitors
+    block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
+    group_leaves = segment.group_leaves + chunk.group_start
+    visit_count = visitor_count = int64(0)
+    for block_index in range(block_count):
+        groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
+        for slot_index in range(slot_count):
+            slot, point = (
+                workspace.slots[slot_index],
+                workspace.slot_points + slot_index * PANEL_AXES,
+            )
+            limit, mask = _get_scan_limit(workspace, slot), -1
+            if has_planes:
+                mask = compare_at_most(
+                    load_vector(plane_bounds + slot_index * BOX_LANES, 16), limit
+                )
+            if mask:
+                distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
+                mask &= compare_at_most(distances, limit)
+            group_masks[slot_index] = mask
+            groups |= mask
+        leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
+        while groups:
+            group = find_first_bit(groups)
+            groups &= groups - 1
+            if groups:
+                prefetch_bytes(
+                    leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE, 4 * BOX_BLOCK_SIZE
+                )
+            count = select_by_bit(
+                group_slots, workspace.slot_numbers, group_masks, group, slot_count
+            )
+            leaves = 0
+            for index in range(count):
+                slot_index = group_slots[index]
+                slot, point = (
+                    workspace.slots[slot_index],
+                    workspace.slot_points + slot_index * PANEL_AXES,
+                )
+                distances = measure_boxes(leaf_boxes + group * BOX_BLOCK_SIZE, point, slot)
+                if has_planes:
+                    distances = select_maximum(
+                        distances, plane_bounds[slot_index * BOX_LANES + group]
+                    )
+                mask = compare_at_most(distances, _get_scan_limit(workspace, slot))
+                leaf_masks[index] = mask & ~compare_at_most(distances, slot.box_floor)
+                leaves |= leaf_masks[index]
+            while leaves:
+                lane = find_first_bit(leaves)
+                leaves &= leaves - 1
+                visit = workspace.visits[visit_count]
+                visit.leaf = group_leaves[block_index * BOX_LANES + group] + lane
+                visit.start = visitor_count
+                visitor_count += select_by_bit(
+                    visitors + visitor_count, group_slots, leaf_masks, lane, count
+                )
+                visit.end = visitor_count
+                visit_count += 1
+            if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
+                scan_visits(search, partition, segment, cell_index, visit_count)
+                visit_count = visitor_count = 0
+    if visit_count:
+        scan_visits(search, partition, segment, cell_index, visit_count)
+
+
+@compile_function
+def seed_slots(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    cell_index: int,
+    slot_count: int,
+    has_planes: bool,
+) -> None:
+    """Verify, for each slot, the row with the lowest score in a few of the nearest leaves."""
+    workspace, chunk = search.workspace, segment.chunks[cell_index]
+    block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
+    cell, visitors = partition.cells[cell_index], workspace.visitors
+    rank = cell.rank
+    for slot_index in range(slot_count):
+        slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
+        query = workspace.queries[slot.query]
+        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+            visitors[position] = -1
+        if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
+            continue
+        group, group_distance = slot.anchor if has_planes else 0, INFINITY
+        for block_index in range(0 if has_planes else block_count):
+            distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
+            if compare_at_most(distances, group_distance):
+                group_distance = reduce_minimum(distances)
+                lane = find_first_bit(compare_at_most(distances, group_distance))
+                group = block_index * BOX_LANES + lane
+        distances = measure_boxes(boxes + (block_count + group) * BOX_BLOCK_SIZE, point, slot)
+        remaining = compare_at_most(distances, get_box_limit(workspace, slot))
+        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+            if remaining:
+                distances = mask_with_infinity(distances, remaining)
+                lane = find_first_bit(compare_at_most(distances, reduce_minimum(distances)))
+                remaining ^= 1 << lane
+                visitors[position] = segment.group_leaves[chunk.group_start + group] + lane
+                if slot_index == 0:
+                    block = get_leaf_block(segment, chunk, cell, visitors[position])
+                    prefetch_bytes(block, min(cell.leaf_bytes, HEAD_BYTES))
+    count, total = int64(0), slot_count * SEED_LEAF_COUNT
+    for slot_index in range(slot_count):
+        slot, candidate = workspace.slots[slot_index], workspace.candidates[count]
+        excluded_row_id = workspace.queries[slot.query].excluded_row_id
+        candidate.slot, candidate.score = slot_index, INFINITY
+        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+            if visitors[position] < 0:
+                break
+            leaf_index = chunk.leaf_start + visitors[position]
+            block = get_leaf_block(segment, chunk, cell, visitors[position])
+            upcoming = get_leaf_block(segment, chunk, cell, visitors[min(position + 1, total - 1)])
+            prefetch_bytes(upcoming, LEAF_HEADER_BYTES)
+            leaf, live_mask = segment.leaves[leaf_index], segment.live_masks[leaf_index]
+            (products,) = multiply_tile(
+                block + LEAF_HEADER_BYTES,
+                LEAF_ROWS,
+                rank >> 2,
+                (workspace.slot_codes + slot_index * rank,),
+                (slot.bias,),
+                upcoming + LEAF_HEADER_BYTES,
+                64,
+            )
+            scores = compute_scores(block, leaf, slot, convert_to_float(products)) + slot.term
+            while live_mask:
+                scores = mask_with_infinity(scores, live_mask)
+                score = reduce_minimum(scores)
+                if score >= candidate.score:
+                    break
+                lane = find_first_bit(compare_at_most(scores, score))
+                if excluded_row_id < 0 or segment.row_ids[leaf.row_start + lane] != excluded_row_id:
+                    candidate.score, candidate.error = score, leaf.error
+                    candidate.row = leaf.row_start + lane
+                    break
+                live_mask ^= 1 << lane
+        count += candidate.score < INFINITY
+    verify_candidates(search, segment, count)

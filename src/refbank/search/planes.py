@@ -1,0 +1,182 @@
+"""Supporting hyperplanes between the groups of one large cell.
+
+Where overlapping clusters differ in more axes than a box covers, the direction between two
+cluster centers still separates them. For groups a and g, the difference of a point's squared
+distances to their centers is an affine function, whose maximum over the rows of g is stored.
+A query uses its nearest center as the anchor a.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numba import float32, int64
+from numba.types import CPointer
+from numpy.typing import NDArray
+
+from refbank.search.centers import (
+    CENTER_BATCH_ROWS,
+    CENTER_BUFFERS,
+    CenterCodes,
+    allocate_center_buffers,
+    find_minimum_index,
+    score_centers,
+)
+from refbank.search.compiler import compile_entry_point, compile_function
+from refbank.search.layout import BOX_LANES, CENTER_CODES, LEAF_ROWS, PLANES
+from refbank.search.projection import (
+    ABSOLUTE_MARGIN,
+    RELATIVE_MARGIN,
+    ROUND_DOWN,
+    ROUND_UP,
+    ZERO,
+)
+from refbank.search.segment import Segment
+from refbank.search.simd import convert_to_float, load_vector, select_maximum, store_vector
+from refbank.search.structs import (
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    create_struct,
+    view_struct,
+)
+from refbank.search.threads import limit_blas_threads, run_in_ranges
+
+# A center score is below the true value by less than this times the two squared code norms.
+SCORE_MARGIN = np.float32(2 * RELATIVE_MARGIN)
+TABLE_LIMIT = 32000
+
+SUPPORT_TASK = StructType(
+    "SupportTask",
+    center_codes=CENTER_CODES,
+    buffers=CENTER_BUFFERS,
+    scores=CPointer(float32),
+    vectors=CPointer(float32),
+    group_rows=CPointer(int64),
+    group_start=int64,
+    group_end=int64,
+    maxima=CPointer(float32),  # [group][anchor]
+    errors=CPointer(float32),
+)
+
+
+@dataclass(frozen=True)
+class Planes:
+    """The arrays of `layout.PLANES`, for the rows of one cell in the first segment."""
+
+    cell: NDArray[np.int64]
+    table: NDArray[np.int16]
+    scales: NDArray[np.float32]
+    center_codes: CenterCodes
+
+    @classmethod
+    def encode(cls, segment: Segment, cell: int, thread_count: int) -> Planes:
+        """Measure every group of `cell` against the center of every other one."""
+        group_rows = segment.get_group_rows(cell)
+        count = len(group_rows) - 1
+        center_codes = CenterCodes.encode(
+            np.array([segment.vectors[slice(*group_rows[i : i + 2])].mean(0) for i in range(count)])
+        )
+        column_count = center_codes.block_count * LEAF_ROWS
+        maxima = np.full((count, column_count), -np.inf, np.float32)
+        errors = np.zeros(count, np.float32)
+
+        def process_range(start: int, end: int) -> None:
+            create_struct(
+                SUPPORT_TASK,
+                center_codes=center_codes.struct,
+                buffers=allocate_center_buffers(len(center_codes.origin)),
+                scores=allocate_aligned(CENTER_BATCH_ROWS * column_count, np.float32),
+                vectors=segment.vectors,
+                group_rows=group_rows,
+                group_start=start,
+                group_end=end,
+                maxima=maxima,
+                errors=errors,
+            ).run_kernel(_measure_supports)
+
+        run_in_ranges(process_range, count, 1, thread_count)
+        centers = center_codes.decode_offsets()
+        norms = np.square(centers).sum(axis=1)
+        margins = SCORE_MARGIN * (norms[:, None] + norms) + float(ABSOLUTE_MARGIN) ** 2
+        with limit_blas_threads():
+            squared_distances = norms[:, None] + norms - 2 * centers @ centers.T
+        slopes = 2 * np.sqrt(squared_distances + margins)
+        supports = maxima[:, :count].T + slopes * errors + 2 * margins
+        table = allocate_aligned(count * 2 * column_count, np.int16).reshape(count, 2, -1)
+        scales = np.empty((count, 2), np.float32)
+        table[:, 1] = 1
+        for side, values in enumerate((supports, slopes)):
+            scales[:, side] = np.maximum(np.abs(values).max(axis=1) / TABLE_LIMIT, 1e-36)
+            table[:, side, :count] = np.ceil(values / scales[:, side, None]) + 1
+        return cls(np.array([cell]), table, scales, center_codes)
+
+    @cached_property
+    def struct(self) -> Struct:
+        return create_struct(
+            PLANES, center_codes=self.center_codes.struct, table=self.table, scales=self.scales
+        )
+
+
+@compile_entry_point
+def _measure_supports(argument: Any) -> None:
+    task = view_struct(argument, SUPPORT_TASK)
+    center_codes, rows = task.center_codes, task.buffers.rows
+    column_count = center_codes.block_count * LEAF_ROWS
+    for group in range(task.group_start, task.group_end):
+        maxima, end = task.maxima + group * column_count, task.group_rows[group + 1]
+        for first in range(task.group_rows[group], end, CENTER_BATCH_ROWS):
+            count, vectors = (
+                min(CENTER_BATCH_ROWS, end - first),
+                task.vectors + first * center_codes.dimension,
+            )
+            score_centers(center_codes, vectors, count, task.buffers, task.scores, column_count)
+            for index in range(count):
+                scores = task.scores + index * column_count
+                own_score = scores[group] + SCORE_MARGIN * rows[index].term
+                task.errors[group] = max(task.errors[group], rows[index].error)
+                for column in range(0, column_count, LEAF_ROWS):
+                    differences = own_score - load_vector(scores + column, LEAF_ROWS)
+                    previous = load_vector(maxima + column, LEAF_ROWS)
+                    store_vector(maxima + column, select_maximum(differences, previous))
+
+
+@compile_function
+def bound_groups(search: StructPointer, planes: StructPointer, slot_count: int) -> None:
+    """Set each slot's anchor, and its squared distance bounds in `workspace.group_bounds`."""
+    workspace, center_codes, dimension = search.workspace, planes.center_codes, search.dimension
+    buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
+    for first in range(0, slot_count, CENTER_BATCH_ROWS):
+        count = min(CENTER_BATCH_ROWS, slot_count - first)
+        for index in range(count):
+            patch = search.patches + workspace.slots[first + index].query * dimension
+            for axis in range(dimension):
+                workspace.plane_patches[index * dimension + axis] = patch[axis]
+        score_centers(
+            center_codes,
+            workspace.plane_patches,
+            count,
+            buffers,
+            workspace.plane_scores,
+            column_count,
+        )
+        for index in range(count):
+            scores, row = workspace.plane_scores + index * column_count, buffers.rows[index]
+            anchor = find_minimum_index(scores, column_count)
+            workspace.slots[first + index].anchor = anchor
+            supports, scales = planes.table + anchor * 2 * column_count, planes.scales + 2 * anchor
+            anchor_score, error = scores[anchor] + SCORE_MARGIN * row.term, row.error * ROUND_UP
+            support_scale, slope_scale = scales[0], scales[1]
+            bounds = workspace.group_bounds + (first + index) * BOX_LANES
+            for column in range(0, column_count, BOX_LANES):
+                support = (
+                    convert_to_float(load_vector(supports + column, BOX_LANES)) * support_scale
+                )
+                slope = convert_to_float(load_vector(supports + (column_count + column), BOX_LANES))
+                excess = load_vector(scores + column, BOX_LANES) - anchor_score - support
+                bound = select_maximum(excess / (slope * slope_scale) * ROUND_DOWN - error, ZERO)
+                store_vector(bounds + column * slot_count, bound * bound)

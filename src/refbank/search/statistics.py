@@ -1,0 +1,47 @@
+"""Array helpers for choosing cells and bases."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.partition import Indices, sort_labels
+from refbank.vectors import Vectors
+
+Matrix = NDArray[np.floating[Any]]
+
+TYPICAL_QUANTILE = 0.8
+PROBE_COUNT = 24  # Rows that stand in for queries in a cost estimate.
+
+
+def group_rows(labels: Indices) -> tuple[Indices, list[Indices]]:
+    """Return `labels` renumbered without gaps, and the row indices of each label."""
+    sizes = np.bincount(labels)
+    row_groups = np.split(sort_labels(labels), np.cumsum(sizes[sizes > 0])[:-1])
+    return (np.cumsum(sizes > 0) - 1)[labels], row_groups
+
+
+def compute_mean(rows: Vectors) -> Vectors:
+    mean: Vectors = rows[0] + (rows - rows[0]).mean(axis=0)
+    return mean
+
+
+def compute_squared_norms(rows: Matrix) -> Matrix:
+    squared_norms: Matrix = np.einsum("ij,ij->i", rows, rows)
+    return squared_norms
+
+
+def get_quantile(values: Matrix, quantile: float) -> float:
+    index = int(quantile * len(values))
+    return float(np.partition(values, index)[index])
+
+
+def normalize_offsets(rows: Vectors, center: Vectors) -> tuple[Matrix, float]:
+    """Return `(rows - center) / unit` with far outliers shortened, and the typical norm `unit`."""
+    offsets = rows - center
+    norms = np.sqrt(compute_squared_norms(offsets))
+    unit = max(get_quantile(norms, TYPICAL_QUANTILE), 1e-18)
+    offsets /= np.maximum(norms / 4, unit)[:, None]
+    return offsets, unit

@@ -22,12 +22,12 @@ def compute_distance_matrix(first, second):
 class CheckedBank:
     """Merges contributions, and checks each certificate by float64 brute force."""
 
-    def __init__(self, capacity, epsilon=0.01, shard_count=2):
+    def __init__(self, capacity, epsilon=0.01, shard_count=2, thread_count=1):
         self.capacity, self.epsilon, self.shard_count = capacity, epsilon, shard_count
         self.state = CoverageState.create_empty()
         self.contributions, self.retracted_ids = [], set()
         self.member_ids = np.empty(0, np.int64)
-        self.threshold = 0.0
+        self.threshold, self.thread_count = 0.0, thread_count
 
     @property
     def vectors(self):
@@ -58,6 +58,7 @@ class CheckedBank:
             capacity=self.capacity,
             epsilon=self.epsilon,
             retracted_vector_ids=retracted_ids,
+            thread_count=self.thread_count,
         )
         self.retracted_ids.update(retracted_ids)
         self.check_changes(result)

@@ -62,6 +62,13 @@ def test_radius_stays_near_centralized_greedy(create_bank, compute_distance_matr
     assert result.coverage_radius <= 1.05 * greedy_radius
 
 
+def test_certificate_is_exact_with_large_indexes_and_threads(create_bank):
+    mixture, bank = Mixture("overlapping", 0), create_bank(4500, thread_count=3)
+    for version, row_count in enumerate([4000, 3000, 2000]):
+        patches = mixture.sample_patches(row_count, version, 0)[:, :40]
+        bank.merge(patches, patches[:200], retracted_ids=bank.member_ids[::50].tolist())
+
+
 @pytest.mark.parametrize("level_count", [5, 25])
 def test_chain_that_defeats_plain_reduction(create_bank, level_count):
     pair_count = (level_count - 1) // 2

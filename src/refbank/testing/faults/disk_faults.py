@@ -264,10 +264,12 @@ def slow_disks(testbed: FaultTestbed) -> None:
 
 
 def _cut_power(testbed: FaultTestbed, indices: Sequence[int]) -> None:
+    assert testbed.network is not None
     for index in indices:
         testbed.cluster.pause_node(index)
     for index in indices:
         testbed.get_disk(index).cut_power()
+        testbed.network.reset_host(f"node-{index}")
     testbed.kill_nodes(indices)
     for index in indices:
         testbed.get_disk(index).restore_power()

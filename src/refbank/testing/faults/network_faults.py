@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import os
+import signal
+import time
 from collections.abc import Iterable, Iterator
 
 from refbank.testing.faults import targets
@@ -94,6 +97,16 @@ def drop_connections_one_way(testbed: FaultTestbed) -> None:
     _drop_one_way(testbed, _REQUEST_CONDITION)
 
 
+def block_replica_connections(testbed: FaultTestbed) -> None:
+    """A shard's replicas answer the other nodes, but cannot connect to them to fetch a version."""
+    replicas = targets.find_replicas(testbed)
+    others = testbed.list_other_nodes(replicas)
+    with open_network(testbed) as network:
+        network.drop_packets(list_hosts(replicas), list_hosts(others), _REQUEST_CONDITION)
+        testbed.expect_publishing()
+        testbed.expect_publishing()
+
+
 def partition_with_bridge(testbed: FaultTestbed) -> None:
     """Separate two halves that both still reach the middle node, so each is in a majority."""
     order = testbed.choose_nodes(len(testbed.voters))
@@ -118,3 +131,21 @@ def drop_random_packets(testbed: FaultTestbed) -> None:
         hosts = list_hosts(testbed.nodes)
         network.drop_packets(hosts, hosts, "numgen random mod 100 < 5")
         testbed.expect_publishing()
+
+
+def reboot_silently(testbed: FaultTestbed) -> None:
+    """A node that a bare majority needs reboots at once, while the merger awaits its reply."""
+    assert testbed.network is not None
+    absent = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
+    testbed.kill_nodes(absent)
+    testbed.expect_publishing()
+    merger = targets.stop_active_merger(testbed, ["publish-after-merge"])
+    victim = testbed.rng.choice(testbed.list_other_nodes([*absent, merger]))
+    os.kill(testbed.cluster.get_process_id(victim), signal.SIGSTOP)  # Its etcd keeps running.
+    testbed.cluster.resume_node(merger)
+    time.sleep(0.3)
+    testbed.network.reset_host(f"node-{victim}")
+    testbed.kill_nodes([victim])
+    testbed.start_nodes([victim])
+    testbed.expect_publishing()
+    testbed.start_nodes(absent)

@@ -63,17 +63,24 @@ class Network:
 
     def add_host(self, name: str) -> str:
         """Create the host and return its address."""
-        address = self._addresses[name] = f"{_SUBNET}.{len(self._addresses) + 1}"
+        address = self._addresses.setdefault(name, f"{_SUBNET}.{len(self._addresses) + 1}")
+        hardware_address = f"02:00:00:00:00:{int(address.rpartition('.')[2]):02x}"
         self._configure_links(
             [],
             f"netns add {name}",
-            f"link add name {name} type veth peer name eth0 netns {name}",
+            f"link add name {name} type veth peer name eth0 address {hardware_address} "
+            f"netns {name}",
             f"link set dev {name} master {_BRIDGE_NAME} up",
         )
         self._configure_links(
             self.get_command_prefix(name), f"address add {address}/24 dev eth0", "link set eth0 up"
         )
         return address
+
+    def reset_host(self, name: str) -> None:
+        """Replace the host's network stack. Its connections end without a FIN or RST packet."""
+        self._configure_links([], f"link delete dev {name}", f"netns delete {name}")
+        self.add_host(name)
 
     def get_command_prefix(self, name: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{name}"]

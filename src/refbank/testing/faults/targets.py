@@ -6,6 +6,7 @@ import contextlib
 import logging
 import ssl
 import time
+from collections.abc import Sequence
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -46,12 +47,15 @@ def wait_until_triggered(armed_path: Path) -> int:
     return process_id
 
 
-def stop_active_merger(testbed: FaultTestbed) -> int:
+def stop_active_merger(
+    testbed: FaultTestbed, failpoint_names: Sequence[str] = _MERGER_FAILPOINTS
+) -> int:
     """Return a node that holds a merge lease. Its main process is stopped before the commit."""
-    armed_path = testbed.failpoint_directory / f"{testbed.rng.choice(_MERGER_FAILPOINTS)}.stop"
+    armed_path = testbed.failpoint_directory / f"{testbed.rng.choice(failpoint_names)}.stop"
     armed_path.touch()
     process_id = wait_until_triggered(armed_path)
-    index = next(i for i in testbed.nodes if testbed.cluster.get_process_id(i) == process_id)
+    running = filter(testbed.cluster.is_node_running, testbed.nodes)
+    index = next(i for i in running if testbed.cluster.get_process_id(i) == process_id)
     logger.info("node-%d is merging, at %s", index, armed_path.stem)
     return index
 

@@ -77,6 +77,10 @@ through that node until it was admitted. No read was wrong.
 - **Two simultaneous rejoins.** A learner exits unless its `--initial-cluster` equals the current
   list, which the other node was changing. It recovered after three exits and a second blob repair.
   The list is now read just before the start.
+- **A learner with the wrong ID** (found by the fault campaign on separate machines). A new etcd
+  takes its ID from whichever peer answers, and that peer had not yet applied the removal. The
+  supervisor matched members by URL and gave learners no deadline, so the node stayed out. It now
+  compares the ID in the log's header, and a learner's deadline starts at 30 s and doubles.
 - **Membership calls skipped the node's own member,** so a cluster of one could not finish a removal.
 
 ## Idle cost

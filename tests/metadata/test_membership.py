@@ -3,7 +3,8 @@ import pytest
 
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.messages import PartType
-from refbank.server.admission import admission
+from refbank.server.admission import admission, etcd_member
+from refbank.server.admission.etcd_cluster import EtcdCluster
 from refbank.server.cluster import keys
 
 BOTH_STORES = pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
@@ -106,3 +107,43 @@ async def test_abandoned_learner_does_not_block_a_rejoin(create_cluster):
         await cluster.start(wiped)
         await cluster.start(never_started)
         assert [m.is_learner for m in await cluster.list_etcd_members(node)] == [False] * 4
+
+
+async def start_unpromoted_learner(cluster, monkeypatch):
+    """Return a node that runs as a learner, and stays one until `monkeypatch` is undone."""
+
+    async def refuse_promotion(*_):
+        raise UnavailableError("the learner is not in sync")
+
+    await cluster.start(*cluster.nodes)
+    await cluster.kill(node := cluster.nodes[0])
+    node.wipe_disk()
+    monkeypatch.setattr(EtcdCluster, "promote_learner", refuse_promotion)
+    await node.start()
+    await cluster.wait_until(lambda: list(node.directory.glob("etcd/member/wal/*.wal")))
+    return node
+
+
+async def test_learner_with_the_id_of_a_removed_member_rejoins(create_cluster, monkeypatch):
+    async with create_cluster(3) as cluster:
+        node = await start_unpromoted_learner(cluster, monkeypatch)
+        await cluster.kill(node)
+        etcd_cluster = cluster.nodes[1].admission._etcd_cluster
+        (learner,) = (m for m in await cluster.list_etcd_members(cluster.nodes[1]) if m.is_learner)
+        await etcd_cluster.remove_member(learner)
+        await cluster.retry(lambda: etcd_cluster.add_learner(learner.peer_url))
+        monkeypatch.undo()
+        # The ID check alone must suffice: etcd may neither exit nor reach the timeout.
+        monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3600.0)
+        monkeypatch.setattr(etcd_member, "_MAX_EXIT_COUNT", 10**6)
+        await cluster.start(node)
+        await cluster.check_all_vote(node)
+
+
+async def test_learner_that_never_catches_up_is_replaced(create_cluster, monkeypatch):
+    async with create_cluster(3) as cluster:
+        monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3.0)
+        node = await start_unpromoted_learner(cluster, monkeypatch)
+        await cluster.wait_until(lambda: node.repair_count > 1)
+        monkeypatch.undo()
+        await cluster.wait_until_admitted(node)

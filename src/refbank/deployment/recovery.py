@@ -89,6 +89,7 @@ class _Recovery:
             node_id=config.node_id,
             admitted=False,
             can_score=False,
+            can_write=False,
             core_count=1,
             shard_memory_bytes=0,
             loaded={},

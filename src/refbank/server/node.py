@@ -9,7 +9,7 @@ import psutil
 
 from refbank.cores import count_available_cores
 from refbank.errors import AuthenticationError, UnavailableError
-from refbank.files import create_directory
+from refbank.files import AtomicFile, create_directory
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Credential
 from refbank.protocol.transport import Transport
@@ -20,6 +20,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
+from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
 from refbank.server.merging.publication import MergeServices
@@ -44,6 +45,9 @@ class Node:
         merge_thread_count = config.merge_thread_count or core_count
         self._shard_memory_bytes = config.shard_memory_bytes or psutil.virtual_memory().total // 2
         create_directory(config.data_directory)
+        for path in config.data_directory.glob(f"*{AtomicFile.SUFFIX}"):
+            path.unlink()
+        self.disk = DiskMonitor(config.data_directory)
 
         token = issue_credential(self.cluster_secret, "node", config.node_id).token
         self.transport = Transport(token, config.ca_certificate)
@@ -73,7 +77,7 @@ class Node:
 
         placement = Placement(self.catalog, self.peers)
         self.host = ShardHost(
-            self.catalog, self.peers, placement, self.archives, merge_thread_count
+            self.catalog, self.peers, placement, self.archives, self.disk, merge_thread_count
         )
         executor = ScoringExecutor(config.scoring_thread_count or core_count)
         self.scoring = ScoringService(
@@ -86,7 +90,7 @@ class Node:
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, merge_thread_count
         )
-        self._scheduler = MergeScheduler(services, self.archives, self.backlog)
+        self._scheduler = MergeScheduler(services, self.archives, self.backlog, self.disk)
 
     @property
     def is_admitted(self) -> bool:
@@ -111,6 +115,7 @@ class Node:
             node_id=self.config.node_id,
             admitted=self.is_admitted,
             can_score=self.is_ready and not self.is_draining,
+            can_write=self.disk.can_write,
             core_count=self.scoring.executor.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
@@ -130,6 +135,7 @@ class Node:
             run_periodically(
                 peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
             ),
+            run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),

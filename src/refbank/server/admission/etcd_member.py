@@ -36,6 +36,7 @@ from refbank.server.admission.wal import (
     LogScrubber,
     WalChecksum,
     WalReader,
+    is_log_of_other_member,
     list_wal_files,
     verify_wal,
 )
@@ -88,7 +89,7 @@ class EtcdMember:
         self._peer_url = config.member.etcd_peer_url
         self._etcd: EtcdProcess | None = None
         self._wal_reader: WalReader | None = None
-        self._exit_count = 0  # since the database was last verified
+        self._exit_count = self._timeout_count = 0  # since the database was last verified
         self._is_verified = False
         self._learner_seen_at: dict[str, float] = {}
 
@@ -211,15 +212,17 @@ class EtcdMember:
         """Promote this member if it is a learner. Return once it alone keeps failing."""
         # Elapsed time alone would also count a pause of the whole machine as a failure.
         responsive_at, failure_count = time.monotonic(), 0
+        # The timeout doubles, so that a learner on a slow link finally receives its snapshot.
+        timeout_seconds = MAX_FAILURE_SECONDS * 2**self._timeout_count
         while (
-            failure_count < _MIN_FAILURE_COUNT
-            or time.monotonic() - responsive_at < MAX_FAILURE_SECONDS
+            failure_count < _MIN_FAILURE_COUNT or time.monotonic() - responsive_at < timeout_seconds
         ):
             await asyncio.sleep(1.0 if self._is_verified else _RESTART_DELAY_SECONDS)
             failure_count += 1
             if self._is_verified or not await self._is_failing_alone(etcd):
                 responsive_at, failure_count = time.monotonic(), 0
-        return f"etcd failed for {MAX_FAILURE_SECONDS} s while the other members had a quorum"
+        self._timeout_count += 1
+        return f"etcd failed for {timeout_seconds:g} s while the other members had a quorum"
 
     async def _is_failing_alone(self, etcd: EtcdProcess) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -232,7 +235,13 @@ class EtcdMember:
                 raise StaleDiskError("etcd's membership list has no entry for this node")
             if not own.is_learner:
                 return True
-            await self._cluster.promote_learner(own)
+            # A new etcd takes its ID from any peer's list, which may still hold the removed member.
+            if await asyncio.to_thread(is_log_of_other_member, self.directory, int(own.member_id)):
+                raise StaleDiskError("etcd started with the ID of a removed member")
+            try:
+                await self._cluster.promote_learner(own)
+            except UnavailableError:
+                return True
             trigger_failpoint("rejoin-after-promotion")
         return False
 
@@ -283,4 +292,4 @@ class EtcdMember:
 
         self._is_verified = False
         await retry_until_available("verifying etcd", verify_member)
-        self._is_verified, self._exit_count = True, 0
+        self._is_verified, self._exit_count, self._timeout_count = True, 0, 0

@@ -14,6 +14,7 @@ import msgspec
 from blake3 import blake3
 
 _FRAME_HEADER_BYTES = 8
+_FILE_HEADER_BYTES = 128  # covers the first two records: a CRC, and the member and cluster IDs
 
 
 class WalChecksum(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,6 +26,18 @@ class WalChecksum(msgspec.Struct, frozen=True, kw_only=True):
 def list_wal_files(etcd_directory: Path) -> list[Path]:
     """Return the log files, oldest first."""
     return sorted(etcd_directory.glob("member/wal/*.wal"))
+
+
+def is_log_of_other_member(etcd_directory: Path, member_id: int) -> bool:
+    """Return whether a log exists whose header lacks `member_id`, as a Protobuf varint."""
+    if not (paths := list_wal_files(etcd_directory)):
+        return False
+    encoded = bytearray()
+    while member_id > 127:
+        encoded.append(member_id & 127 | 128)
+        member_id >>= 7
+    with paths[-1].open("rb") as file:
+        return bytes([*encoded, member_id]) not in file.read(_FILE_HEADER_BYTES)
 
 
 def _find_complete_end(descriptor: int, offset: int) -> int:

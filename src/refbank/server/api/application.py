@@ -12,9 +12,10 @@ from aiohttp import BasicAuth, web
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.credentials import verify_token
 from refbank.protocol.messages import Credential, ErrorResponse, Member
+from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.contributions import ContributionApi
-from refbank.server.api.forwarding import forward_request
+from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.requests import (
@@ -65,7 +66,10 @@ async def _list_members_in_scope(
         is_local = node.peers.member.group is not None
         return [node.peers.member] if is_local else node.catalog.list_voters()
     part_type = await node.coordinator.find_part_type(request.match_info["part_type"])
-    return node.catalog.list_group(part_type.group)
+    group = node.catalog.list_group(part_type.group)
+    if not node.disk.can_write and FORWARDED_HEADER not in request.headers:
+        return node.peers.list_writable(group) or group
+    return group
 
 
 def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBudget) -> Handler:
@@ -81,11 +85,15 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
         if endpoint.scope != "any":
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
-                members = node.peers.list_admitted(random.sample(members, len(members)))
+                members = random.sample(members, len(members))
+                members = node.peers.list_writable(members) or node.peers.list_admitted(members)
                 async with forwarding_budget.reserve_bytes(body_bytes):
                     body = await read_body(request, endpoint.max_body_bytes)
                     return await forward_request(node, request, members, body)
-        return await endpoint.handler(request)
+        # Internal handlers watch the disk themselves, and a scoring connection outlives a stall.
+        if endpoint.roles == NODES or endpoint.path == SHARD_SCORES_PATH:
+            return await endpoint.handler(request)
+        return await node.disk.watch_request(endpoint.handler(request))
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         started_at = time.perf_counter()
@@ -94,6 +102,7 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
         except RefbankError as error:
             response = _create_error_response(error)
         except OSError as error:
+            node.disk.record_error(error)
             logger.warning("%s %s failed: %s", endpoint.method, endpoint.path, error)
             response = _create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
         except Exception:

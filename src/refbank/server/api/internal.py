@@ -7,7 +7,7 @@ from typing import cast
 
 from aiohttp import web
 
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.server.api.requests import BINARY_TYPE, create_json_response, read_message
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.cluster.catalog import CatalogUpdate
@@ -17,7 +17,6 @@ from refbank.server.ledger.archive import Archive, StoreRequest
 from refbank.server.merging.tree_tasks import TaskRequest
 from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
-from refbank.storage.blobs import MissingBlobError
 
 _MAX_MESSAGE_BYTES = 2**26
 
@@ -46,7 +45,8 @@ class InternalApi:
         ]
 
     async def _open_archive(self, request: web.Request) -> Archive:
-        return await self._node.archives.open_archive(request.match_info["part_type"])
+        opening = self._node.archives.open_archive(request.match_info["part_type"])
+        return await self._node.disk.watch_request(opening)
 
     async def answer_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat = await read_message(request, Heartbeat)
@@ -71,7 +71,9 @@ class InternalApi:
 
     async def store_blobs(self, request: web.Request) -> web.Response:
         message = await read_message(request, StoreRequest, _MAX_MESSAGE_BYTES)
-        await (await self._open_archive(request)).store_blobs(message)
+        await self._node.disk.watch_merge_step(
+            (await self._open_archive(request)).store_blobs(message)
+        )
         return web.Response()
 
     async def send_blob(self, request: web.Request) -> web.StreamResponse:
@@ -85,20 +87,25 @@ class InternalApi:
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
         try:
-            while chunk := await asyncio.to_thread(next, chunks, b""):
+            # Stalled writes can occupy every I/O thread.
+            while chunk := await self._node.disk.watch_request(
+                asyncio.to_thread(next, chunks, b"")
+            ):
                 await response.write(chunk)
-        except (MissingBlobError, OSError):
+        except (UnavailableError, OSError):
             archive.full_repair_due_at = 0.0
         return response
 
     async def run_merge_task(self, request: web.Request) -> web.Response:
         message = await read_message(request, TaskRequest, _MAX_MESSAGE_BYTES)
-        output = await self._node.tree_runner.run_task(await self._open_archive(request), message)
-        return web.Response(text=output)
+        task = self._node.tree_runner.run_task(await self._open_archive(request), message)
+        return web.Response(text=await self._node.disk.watch_merge_step(task))
 
     async def stage_version(self, request: web.Request) -> web.Response:
         message = await read_message(request, StageRequest)
         self._node.check_readiness()
         staging = self._node.host.stage_version(request.match_info["part_type"], message)
-        await asyncio.shield(start_background_task(staging, "staging"))
+        await self._node.disk.watch_merge_step(
+            asyncio.shield(start_background_task(staging, "staging"))
+        )
         return web.Response()

@@ -24,7 +24,8 @@ async def call_until_enough(
 ) -> None:
     """Return once `is_enough(succeeded members)`, or raise UnavailableError.
 
-    Live `awaited_members` then get as long again to finish. Other calls go on in the background.
+    Live `awaited_members` that can write then get as long again to finish. Other calls go on in
+    the background.
     """
     succeeded: list[Member] = []
     failures: list[str] = []
@@ -43,6 +44,8 @@ async def call_until_enough(
         if not pending:
             raise UnavailableError(f"{activity} reached too few nodes ({'; '.join(failures)})")
         _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-    if stragglers := [tasks[member] for member in awaited_members if peers.get_state(member)]:
+    if stragglers := [
+        tasks[m] for m in awaited_members if (s := peers.get_state(m)) and s.can_write
+    ]:
         timeout_seconds = max(_MIN_STRAGGLER_SECONDS, time.monotonic() - started_at)
         await asyncio.wait(stragglers, timeout=timeout_seconds)

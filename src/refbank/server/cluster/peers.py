@@ -42,6 +42,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str
     admitted: bool
     can_score: bool
+    can_write: bool  # its disk is neither full nor stalled
     core_count: int
     shard_memory_bytes: int
     loaded: dict[str, LoadedShards]
@@ -104,6 +105,10 @@ class Peers:
 
     def list_admitted(self, members: Iterable[Member]) -> list[Member]:
         return [m for m in members if (state := self.get_state(m)) and state.admitted]
+
+    def list_writable(self, members: Iterable[Member]) -> list[Member]:
+        """Return the admitted `members` whose disks accept writes."""
+        return [m for m in members if (s := self.get_state(m)) and s.admitted and s.can_write]
 
     def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         state, sender = heartbeat.state, self._catalog.members.get(heartbeat.state.node_id)

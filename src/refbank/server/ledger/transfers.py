@@ -74,7 +74,8 @@ class BlobFetcher:
         group = self._catalog.list_group(part_type.group if part_type else None)
         named = [m for m in self._catalog.list_members() if m.node_id == source_id]
         holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
-        holders.sort(key=lambda member: self._peers.get_state(member) is None)
+        writable = self._peers.list_writable(holders)
+        holders.sort(key=lambda m: (self._peers.get_state(m) is None, m not in writable))
         sources = [(member, False) for member in holders if member.node_id != own.node_id]
         # In a plant, one node fetches each blob over the WAN link and passes it on.
         if all(member.site != own.site for member in group):

@@ -10,6 +10,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import PartType
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import SingleFlight
+from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import Backlog, PendingWork
 from refbank.server.merging.leases import LEASE_SECONDS, Lease, get_holder_id
@@ -31,7 +32,10 @@ def compute_start_time(work: PendingWork, part_type: PartType) -> float:
 
 
 class MergeScheduler:
-    def __init__(self, services: MergeServices, archives: Archives, backlog: Backlog) -> None:
+    def __init__(
+        self, services: MergeServices, archives: Archives, backlog: Backlog, disk: DiskMonitor
+    ) -> None:
+        self._disk = disk
         self._services, self._archives, self._backlog = services, archives, backlog
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
@@ -40,7 +44,7 @@ class MergeScheduler:
         """The preferred node starts first, since its worker has the bank cached."""
         own, part_type = self._peers.member, self._catalog.part_types[name]
         group = self._catalog.list_group(part_type.group)
-        candidates = rank_members(self._peers.list_admitted(group), name)
+        candidates = rank_members(self._peers.list_writable(group), name)
         has_majority = 2 * len(candidates) > len(group)
         if own not in candidates or not has_majority or self._services.workers.is_full:
             return False
@@ -74,7 +78,10 @@ class MergeScheduler:
         merge = asyncio.create_task(publication.publish_version())
         renewal = asyncio.create_task(lease.renew_until_lost())
         try:
-            await asyncio.wait([merge, renewal], return_when=asyncio.FIRST_COMPLETED)
+            # The lease is renewed through other nodes' etcd, so it would outlive a stalled disk.
+            await self._disk.watch_merge_step(
+                asyncio.wait([merge, renewal], return_when=asyncio.FIRST_COMPLETED)
+            )
             # The commit itself deletes the lease.
             if merge.done() or publication.is_committing:
                 await merge

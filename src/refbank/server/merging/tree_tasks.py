@@ -64,7 +64,7 @@ class TreeRunner:
     ) -> list[str]:
         """Run all tasks; return their outputs in post-order, stored on this node."""
         own = self._peers.member
-        executors = [own, *(m for m in self._peers.list_admitted(archive.list_group()) if m != own)]
+        executors = [own, *(m for m in self._peers.list_writable(archive.list_group()) if m != own)]
         running: Counter[Member] = Counter()
         slots = asyncio.Semaphore(len(executors))
 

@@ -9,6 +9,7 @@ import time
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import SingleFlight
+from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.replica import BankReplica
@@ -25,10 +26,11 @@ class ShardHost:
         peers: Peers,
         placement: Placement,
         archives: Archives,
+        disk: DiskMonitor,
         thread_count: int,
     ) -> None:
         self._catalog, self._peers, self._placement = catalog, peers, placement
-        self._archives, self._thread_count = archives, thread_count
+        self._archives, self._disk, self._thread_count = archives, disk, thread_count
         self.replicas: dict[str, BankReplica] = {}
         self._updates = SingleFlight()
         self._surplus_since: dict[str, float] = {}
@@ -76,7 +78,8 @@ class ShardHost:
         try:
             replica = await self.open_replica(name)
             await replica.follow_head(self._catalog.heads[name], self._list_served_shards(name))
-        except Exception:
+        except Exception as error:
+            self._disk.record_error(error)
             await asyncio.sleep(1.0)
             raise
 

@@ -33,13 +33,18 @@ class Placement:
         return {m: CENTRAL_POOL if m.site in central_sites else m.site for m in members}
 
     def _list_hosts(self, pool: str, excluded: Collection[Member]) -> list[Host]:
-        hosts = [
-            Host(member, state.core_count, state.shard_memory_bytes)
+        states = {
+            member: state
             for member, member_pool in self.get_pools().items()
             if member_pool == pool
             and member not in excluded
             and (state := self._peers.get_state(member))
             and state.can_score
+        }
+        # A node that cannot write cannot load new versions; it serves until others have taken over.
+        writable = {member: state for member, state in states.items() if state.can_write}
+        hosts = [
+            Host(m, s.core_count, s.shard_memory_bytes) for m, s in (writable or states).items()
         ]
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts

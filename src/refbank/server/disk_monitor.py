@@ -1,0 +1,77 @@
+"""Detects a full or stalled disk. A node with one still answers heartbeats and scores."""
+
+from __future__ import annotations
+
+import asyncio
+import errno
+import math
+import time
+from collections.abc import Awaitable
+from pathlib import Path
+from typing import TypeVar
+
+from refbank.errors import UnavailableError
+from refbank.files import write_file_atomically
+
+T = TypeVar("T")
+
+PROBE_INTERVAL_SECONDS = 2.0
+_FAILURE_SECONDS = 10.0  # a failed write counts for this long
+_STALL_SECONDS = 8.0  # new work then goes to other nodes
+# A merge is abandoned much later: its own large writes can delay the probe.
+_ABANDON_SECONDS = 45.0
+_POLL_SECONDS = 1.0
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EIO)
+
+
+class DiskMonitor:
+    def __init__(self, data_directory: Path) -> None:
+        self._probe_path = data_directory / "disk-probe"
+        self._probe_started_at = math.inf  # while no probe is running
+        self._failed_at = -math.inf
+
+    @property
+    def _stalled_seconds(self) -> float:
+        return time.monotonic() - self._probe_started_at
+
+    @property
+    def can_write(self) -> bool:
+        has_failed = time.monotonic() - self._failed_at < _FAILURE_SECONDS
+        return not has_failed and self._stalled_seconds < _STALL_SECONDS
+
+    def record_error(self, error: Exception) -> None:
+        """Record `error` if the disk caused it. The probe fits on a nearly full disk."""
+        if isinstance(error, OSError) and error.errno in _DISK_ERRORS:
+            self._failed_at = time.monotonic()
+
+    async def probe_disk(self) -> None:
+        self._probe_started_at = time.monotonic()
+        try:
+            await asyncio.to_thread(write_file_atomically, self._probe_path, b"probe\n")
+        except OSError as error:
+            self.record_error(error)
+            raise
+        finally:
+            self._probe_started_at = math.inf
+
+    async def watch_request(self, call: Awaitable[T]) -> T:
+        """Await `call`, which another node can repeat cheaply; abandon it when the disk stalls."""
+        return await self._watch_call(call, _STALL_SECONDS)
+
+    async def watch_merge_step(self, call: Awaitable[T]) -> T:
+        """Await `call`, and abandon it only after a long stall."""
+        return await self._watch_call(call, _ABANDON_SECONDS)
+
+    async def _watch_call(self, call: Awaitable[T], max_stall_seconds: float) -> T:
+        task = asyncio.ensure_future(call)
+        try:
+            while True:  # A call that does not need the disk succeeds even during a stall.
+                await asyncio.wait([task], timeout=_POLL_SECONDS)
+                if task.done():
+                    return task.result()
+                if self._stalled_seconds > max_stall_seconds:
+                    raise UnavailableError(
+                        f"the node's disk has stalled for over {max_stall_seconds:g} s"
+                    )
+        finally:
+            task.cancel()

@@ -41,5 +41,16 @@ column flat for at most 4 more bytes per changed ID, plus 2 kB a version.
 **Scattered reads.** Repair reads single rows from all over the history, and hashing a 4 MB blob for
 1 kB is 4,000 times too much. Each row is followed by a 64-bit multilinear checksum that NumPy
 computes for a whole batch. I used `pread` and not `mmap`, because a truncated file would end the
-node with SIGBUS. CPU per row from the page cache: 1.7 us for all rows, 2.3 at 25%, 4.2 at 5% and
-5.5 at 0.5%.
+node with SIGBUS.
+
+I then spread the reads over the merge's threads, after a measurement on 4 overloaded cores that
+showed no harm. In the full-size profile, reading was 46% of the drafts: each short `pread` releases
+the GIL and queues to get it back. Measured again, in microseconds per row from the page cache:
+
+| Share of the rows read | 100% | 25% | 5% | 2% |
+| --- | --- | --- | --- | --- |
+| 1 thread (kept) | 0.3 to 1.3 | 0.6 to 0.7 | 1.2 to 1.4 | 1.6 to 1.7 |
+| 8 threads | 0.4 | 2.8 to 3.0 | 7.1 to 7.2 | 7.9 to 10.8 |
+
+End to end, an hourly draft took 5.5 to 5.7 s before and 5.2 to 6.6 s after, with other changes and
+another machine load in between, so those runs show no gain. Reads from a cold disk are unmeasured.

@@ -56,3 +56,10 @@ def test_timeout_keeps_the_type_and_message_of_the_last_error():
 
     with pytest.raises(OverloadedError, match=r"backlog.*timeout_seconds=0\.05"):
         asyncio.run(retry_until_timeout(refuse, 0.05))
+
+
+def test_overload_is_not_spread_to_every_replica():
+    outcomes = {url: [OverloadedError("full")] for url in "abcd"}
+    with pytest.raises(OverloadedError):
+        run_race(outcomes)
+    assert [len(remaining) for remaining in outcomes.values()] == [0, 0, 1, 1]

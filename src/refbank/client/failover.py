@@ -18,6 +18,7 @@ _PENALTY_SECONDS = 0.5
 _MAX_PENALTY_DOUBLINGS = 5
 _UTILIZATION_LIFETIME_SECONDS = 5.0
 _RETRY_INTERVAL_SECONDS = 0.25
+_MAX_OVERLOADED_COUNT = 2
 
 
 class NodeHealth:
@@ -96,6 +97,9 @@ async def race_nodes(
     try:
         while True:
             urls = list_urls()
+            # Each refusal costs an overloaded node the time to receive the request.
+            if sum(type(e) is OverloadedError for e in failures.values()) >= _MAX_OVERLOADED_COUNT:
+                urls = [url for url in urls if url in running.values()]
             url = next((u for u in urls if u not in failures and u not in running.values()), None)
             if url is not None:
                 running[asyncio.create_task(attempt(url))] = url
@@ -133,7 +137,7 @@ async def race_nodes(
 async def retry_until_timeout(
     operation: Callable[[], Awaitable[T]],
     timeout_seconds: float,
-    overload_timeout_seconds: float = float("inf"),
+    may_retry_overload: Callable[[float], bool] = lambda elapsed_seconds: True,
 ) -> T:
     """Repeat `operation` with backoff while it is unavailable."""
     started_at, delay_seconds = time.monotonic(), 0.02
@@ -144,7 +148,7 @@ async def retry_until_timeout(
                 try:
                     return await operation()
                 except OverloadedError as error:
-                    if time.monotonic() - started_at >= overload_timeout_seconds:
+                    if not may_retry_overload(time.monotonic() - started_at):
                         raise
                     last_error, delay_seconds = error, max(delay_seconds, 0.2)
                 except UnavailableError as error:

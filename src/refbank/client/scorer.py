@@ -22,7 +22,9 @@ from refbank.vectors import Vectors, reshape_to_rows
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _REQUEST_BYTES = 8 * 2**20
-_OVERLOAD_SECONDS_PER_PART = 0.25
+_OVERLOAD_SECONDS_PER_PART = 0.5
+_MAX_RETRY_TOKENS = 20.0
+_RETRY_TOKENS_PER_ANSWER = 0.05
 
 
 class Scorer:
@@ -32,6 +34,7 @@ class Scorer:
         self._route: Route | None = None
         self._refresh_task: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
+        self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
 
     def raise_floor(self, version: int, digest: str) -> None:
@@ -98,11 +101,22 @@ class Scorer:
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
             return await self._score_once(patches, floor_query)
 
-        # A live part is refused quickly under overload; a bulk request waits in proportion.
-        part_count = max(1.0, len(patches) / PATCHES_PER_PART)
-        return await retry_until_timeout(
-            attempt_scoring, timeout_seconds, _OVERLOAD_SECONDS_PER_PART * part_count**2
-        )
+        def may_retry_overload(elapsed_seconds: float) -> bool:
+            """A bulk request waits. A live part is retried briefly, and only within a budget
+            that a sustained overload exhausts, since retries would then deepen it."""
+            part_count = max(1.0, len(patches) / PATCHES_PER_PART)
+            if elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count**2:
+                return False
+            if part_count >= 2:
+                return True
+            if self._retry_tokens < 1:
+                return False
+            self._retry_tokens -= 1
+            return True
+
+        result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
+        self._retry_tokens = min(self._retry_tokens + _RETRY_TOKENS_PER_ANSWER, _MAX_RETRY_TOKENS)
+        return result
 
     async def score_patches(
         self, patches: Vectors, query: ScoreQuery, timeout_seconds: float | None

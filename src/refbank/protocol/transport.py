@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import socket
 import ssl
 import time
 from collections import defaultdict, deque
@@ -27,6 +28,7 @@ Query = Mapping[str, str | int | float | None]
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 _IDLE_SECONDS = 60.0
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 10}
 _ERROR_TYPES = {
     error_type.code: error_type
     for error_type in (
@@ -41,6 +43,20 @@ _ERROR_TYPES = {
 
 class NodeUnreachableError(errors.UnavailableError):
     """The node did not answer, as opposed to answering with a refusal."""
+
+
+def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Return a socket that notices a peer that has lost its connections.
+
+    A machine that loses power sends no reset. If it is back within seconds it never looks
+    unreachable, so without probes a caller that is waiting for a reply would wait forever.
+    """
+    result = socket.socket(*address[:3])
+    result.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _KEEPALIVE_OPTIONS.items():
+        if hasattr(socket, name):
+            result.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return result
 
 
 class _ChunkPayload(aiohttp.Payload):
@@ -120,7 +136,10 @@ class Transport:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(
-                    limit=0, ssl=self._ssl, keepalive_timeout=_IDLE_SECONDS
+                    socket_factory=create_keepalive_socket,
+                    limit=0,
+                    ssl=self._ssl,
+                    keepalive_timeout=_IDLE_SECONDS,
                 ),
                 headers=self._headers,
                 cookie_jar=aiohttp.DummyCookieJar(),

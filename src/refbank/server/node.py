@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import secrets
 
 import psutil
 
@@ -39,7 +40,7 @@ logger = logging.getLogger(__name__)
 class Node:
     def __init__(self, config: NodeConfig) -> None:
         self.config, self.cluster_secret = config, config.read_secret()
-        self.is_draining = False
+        self.is_draining, self._boot_id = False, secrets.token_hex(4)
         self._has_kernels = False
         core_count = count_available_cores()
         merge_thread_count = config.merge_thread_count or core_count
@@ -113,6 +114,7 @@ class Node:
     def get_state(self) -> NodeState:
         return NodeState(
             node_id=self.config.node_id,
+            boot_id=self._boot_id,
             admitted=self.is_admitted,
             can_score=self.is_ready and not self.is_draining,
             can_write=self.disk.can_write,

@@ -65,7 +65,7 @@ class ShardScoreApi:
             if stream.transport.get_write_buffer_size() or size > _MAX_BODY_BYTES:
                 stream.transport.abort()
                 return False
-            if size > self._free_bytes:
+            if size > self._free_bytes or self._scoring.executor.is_full:
                 return False
             reserved_bytes, self._free_bytes = size, self._free_bytes - size
             loop = asyncio.get_running_loop()
@@ -94,7 +94,7 @@ class ShardScoreApi:
         self._node.check_revocation(credential)
         self._node.check_readiness()
         if frame is None:
-            raise OverloadedError("too many requests are in progress on this node")
+            raise OverloadedError("this node's scoring queue is full")
         try:
             request = _REQUEST_DECODER.decode(frame.header)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:

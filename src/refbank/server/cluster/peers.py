@@ -40,6 +40,7 @@ class LoadedShards(msgspec.Struct, frozen=True):
 
 class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str
+    boot_id: str  # changes with each start of the process
     admitted: bool
     can_score: bool
     can_write: bool  # its disk is neither full nor stalled
@@ -190,11 +191,14 @@ class Peers:
             self.has_completed_round = True
 
     async def watch_call(self, member: Member, call: Awaitable[T]) -> T:
-        """Await `call`, and abandon it when `member` stops answering heartbeats."""
-        task = asyncio.ensure_future(call)
+        """Await `call`, and abandon it when `member` stops answering heartbeats or restarts."""
+        task, boot_ids = asyncio.ensure_future(call), set()
         try:
             while True:
-                was_live = self.get_state(member) is not None
+                if was_live := self.get_state(member):
+                    boot_ids.add(was_live.boot_id)
+                if len(boot_ids) > 1:
+                    raise NodeUnreachableError(f"node {member.node_id} has restarted")
                 await asyncio.wait([task], timeout=_CALL_GRACE_SECONDS)
                 if task.done():
                     return task.result()

@@ -35,14 +35,12 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
-    def _check_capacity(self) -> None:
-        queued_count = self._claimed_thread_count - self.thread_count
-        wait_seconds = self._pending_seconds / self.thread_count
-        if queued_count >= self.thread_count and wait_seconds > MAX_QUEUE_SECONDS:
-            raise OverloadedError(
-                f"the scoring queue holds {wait_seconds:.2f} s of work; the limit is "
-                f"{MAX_QUEUE_SECONDS} s"
-            )
+    @property
+    def is_full(self) -> bool:
+        return (
+            self._claimed_thread_count >= 2 * self.thread_count
+            and self._pending_seconds > MAX_QUEUE_SECONDS * self.thread_count
+        )
 
     async def search_patches(
         self,
@@ -53,7 +51,8 @@ class ScoringExecutor:
         top_count: int | None,
     ) -> tuple[Distances, VectorIds, float]:
         """Return the distances, the vector IDs and the thread-seconds that the search took."""
-        self._check_capacity()
+        if self.is_full:
+            raise OverloadedError(f"the scoring queue holds over {MAX_QUEUE_SECONDS} s of work")
         workload = (part_type, top_count is None, upper_bounds is None, len(patches).bit_length())
         seconds_per_patch = self._seconds_per_patch.get(workload, _INITIAL_SECONDS_PER_PATCH)
         estimated_seconds = seconds_per_patch * len(patches)

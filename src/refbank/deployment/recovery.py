@@ -86,6 +86,7 @@ class _Recovery:
         self._config, self._transport, self._work_directory = config, transport, work_directory
         self._catalog = Catalog(config.data_directory / "catalog", config.members)
         self._node_state = NodeState(
+            boot_id="recovery",
             node_id=config.node_id,
             admitted=False,
             can_score=False,

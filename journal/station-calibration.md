@@ -1,0 +1,26 @@
+# Which version and threshold a verdict uses
+
+**Problem.** A threshold is calibrated on one version, versions can arrive every few seconds, and
+the line must not wait for a recalibration.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Stay on the calibrated version until the next calibration ends | Score and threshold always match | The verdict is below a version that the same client has waited for; a retraction takes effect late; old versions must stay loaded |
+| `not_inspected` until the calibration ends | Never a stale threshold | Stops the line at every version |
+| **Newest version, previous threshold** | All distances come from one version, which never decreases | The threshold lags; `calibration_version` shows it |
+
+Only the last was built; the others fail a requirement outright.
+
+**The quantile.** `numpy.quantile(scores, 0.99)` of 100 parts lies at about the second largest score,
+whose expected false-reject rate is 2/101: twice the target. The k-th largest with
+k = floor(rate (n + 1)) has the rate k / (n + 1) for any distribution, and k < 1 is the exact
+condition for "too few". The rate is parsed as a decimal fraction, since 0.29 * 100 is 28.999... in
+floating point.
+
+**The cost of following versions.** Rescoring 200 held-out parts at 720 stations for one version a
+minute would be 2,400 parts a second, more than the fleet's 1,440 live ones. But a patch's last
+distance remains an upper bound while its nearest row stays, and only patches whose bound exceeds the
+threshold can move it. The station drops the bounds of evicted rows, then rescores the largest bounds
+in doubling rounds from 200 patches. The result equals a full rescoring (tested against brute force
+while the threshold falls and rises); after a small addition it rescored under 10% of 7,980 patches.
+The bounds are in memory, so the first recalibration after a restart rescores everything.

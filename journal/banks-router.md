@@ -63,6 +63,17 @@ The bias is stored as one more coordinate of the center, which leaves the error 
 Routing drops to under 1 ms. The balancing converges badly for many cells (largest shard 1.4 to 2.4
 times the mean at 256), so it is used up to 8 shards.
 
-**Left.** Four shards still cost 15 to 20% over one index: 1.19 on clustered with the later search.
-Fewer, larger shards recover part of it. Shards that share one trained partition might recover the
-rest; I did not build that.
+## With the search's hyperplane pruning
+
+That pruning helps one large index more than four small ones, so the gap widened again:
+
+| Shards | magnetic tile, 0.7M rows | overlapping, 2M rows | clustered, 2M rows |
+| --- | --- | --- | --- |
+| 4, as chosen above | 1.63 to 1.64 | 1.52 to 1.56 | 1.15 |
+| 4, of 32 k-means cells each | 1.58 | 1.78 | |
+| 4, of the search's 1,300 plane groups | 1.62 | 1.90 | |
+| 2, as chosen above | 1.33 | 1.27 | |
+
+I expected that keeping the plane groups whole would help as keeping clusters whole had; it did not.
+No router that I tried closes the gap, and halving the shard count halves it. Shards that share one
+trained partition and plane table might remove the rest; I did not build that.

@@ -91,6 +91,7 @@ class _Recovery:
             admitted=False,
             can_score=False,
             can_write=False,
+            can_load=False,
             core_count=1,
             shard_memory_bytes=0,
             loaded={},

@@ -78,7 +78,7 @@ class Node:
 
         placement = Placement(self.catalog, self.peers)
         self.host = ShardHost(
-            self.catalog, self.peers, placement, self.archives, self.disk, merge_thread_count
+            self.catalog, self.peers, placement, self.archives, merge_thread_count
         )
         executor = ScoringExecutor(config.scoring_thread_count or core_count)
         self.scoring = ScoringService(
@@ -118,6 +118,7 @@ class Node:
             admitted=self.is_admitted,
             can_score=self.is_ready and not self.is_draining,
             can_write=self.disk.can_write,
+            can_load=self.disk.can_write and self.host.can_load,
             core_count=self.scoring.executor.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),

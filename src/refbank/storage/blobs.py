@@ -57,6 +57,7 @@ class BlobStore:
     def __init__(self, directory: Path) -> None:
         create_directory(directory)
         self.directory = directory
+        self.corrupt_count = 0  # blobs that a read found corrupt and removed
 
     def get_path(self, digest: str) -> Path:
         return self.directory / validate_digest(digest)
@@ -126,4 +127,5 @@ class BlobStore:
     def _check_digest(self, digest: str, hasher: blake3) -> None:
         if hasher.hexdigest() != digest:
             self.delete(digest)
+            self.corrupt_count += 1
             raise MissingBlobError(digest)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator
 
 from refbank.server.admission.etcd_process import LOOPBACK_HOST
@@ -29,6 +30,8 @@ async def open_client_proxy(host: str, port: int, etcd_port: int) -> AsyncIterat
     ) -> None:
         writers.add(writer)
         with contextlib.closing(writer), contextlib.suppress(OSError):
+            # A client that loses power never closes its connection.
+            writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             etcd_reader, etcd_writer = await asyncio.open_connection(LOOPBACK_HOST, etcd_port)
             await asyncio.gather(
                 _copy_stream(reader, etcd_writer), _copy_stream(etcd_reader, writer)

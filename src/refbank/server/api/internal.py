@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from typing import cast
 
 from aiohttp import web
@@ -86,14 +87,13 @@ class InternalApi:
         response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE})
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
-        try:
+        # The receiver rejects a truncated response.
+        with contextlib.suppress(UnavailableError, OSError):
             # Stalled writes can occupy every I/O thread.
             while chunk := await self._node.disk.watch_request(
                 asyncio.to_thread(next, chunks, b"")
             ):
                 await response.write(chunk)
-        except (UnavailableError, OSError):
-            archive.full_repair_due_at = 0.0
         return response
 
     async def run_merge_task(self, request: web.Request) -> web.Response:

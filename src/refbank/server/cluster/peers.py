@@ -44,6 +44,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     admitted: bool
     can_score: bool
     can_write: bool  # its disk is neither full nor stalled
+    can_load: bool  # it can write, and does not keep failing to load a head
     core_count: int
     shard_memory_bytes: int
     loaded: dict[str, LoadedShards]

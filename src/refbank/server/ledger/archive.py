@@ -51,7 +51,8 @@ class Archive:
         self.version_changed = Signal()
         self._catch_up_lock = asyncio.Lock()
         self._repaired_version = 0
-        self.full_repair_due_at = 0.0
+        self._full_repair_due_at = 0.0
+        self._repaired_corrupt_count = 0
 
     @property
     def part_type(self) -> PartType:
@@ -176,7 +177,7 @@ class Archive:
 
     async def repair_blobs(self, *, is_complete: bool) -> None:
         """Fetch what this node lacks: of all versions, or only of those since the last repair."""
-        started_at = time.monotonic()
+        started_at, corrupt_count = time.monotonic(), self.store.blobs.corrupt_count
         head_key, entry_prefix = keys.HEADS + self.name, keys.format_entry_prefix(self.name)
         result = await self._coordinator.store.transact(reads=[head_key, entry_prefix])
         await self.catch_up(decode_head(result.records, self.name))
@@ -190,7 +191,10 @@ class Archive:
         self._repaired_version = version
         if is_complete:
             delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
-            self.full_repair_due_at = started_at + max(_FULL_REPAIR_INTERVAL_SECONDS, delay_seconds)
+            self._repaired_corrupt_count = corrupt_count
+            self._full_repair_due_at = started_at + max(
+                _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds
+            )
 
     async def collect_garbage(self) -> None:
         digests = await asyncio.to_thread(self.store.blobs.list_digests)
@@ -205,7 +209,8 @@ class Archive:
     async def maintain_archive(self) -> None:
         head = self._catalog.heads.get(self.name)
         await self.catch_up(head)
-        is_due = time.monotonic() >= self.full_repair_due_at
+        has_lost_blobs = self.store.blobs.corrupt_count > self._repaired_corrupt_count
+        is_due = has_lost_blobs or time.monotonic() >= self._full_repair_due_at
         if is_due or self._repaired_version < self.version:
             # Collection comes first: it may free the space that the repair needs.
             if is_due or self.collector.is_due:

@@ -92,6 +92,5 @@ class Archives:
                 await asyncio.sleep(size / _SCRUB_BYTES_PER_SECOND)
                 if digest in blobs and not await asyncio.to_thread(blobs.verify, digest):
                     logger.warning("blob %s of part_type=%s was corrupt", digest, archive.name)
-                    archive.full_repair_due_at = 0.0
         idle_seconds = _SCRUB_IDLE_RATIO * (time.monotonic() - started_at)
         await asyncio.sleep(min(idle_seconds, _MAX_SCRUB_IDLE_SECONDS))

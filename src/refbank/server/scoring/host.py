@@ -9,7 +9,6 @@ import time
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import SingleFlight
-from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.replica import BankReplica
@@ -17,6 +16,29 @@ from refbank.server.scoring.replica import BankReplica
 # A shard is served until its new replicas have had it this long, which outlasts clients' routes.
 _HANDOVER_SECONDS = 25.0
 _UNROUTED_SECONDS = 12.0  # the last part of that time, in which new routes omit this node
+_MIN_FAILURE_SECONDS = 5.0  # a shorter failure is not worth moving shards
+_FAILURE_EXPIRY_SECONDS = 30.0  # a node that no longer tries is then assigned shards again
+
+
+class LoadFailures:
+    """Tracks heads that a node keeps failing to load, as when it cannot reach their blobs."""
+
+    def __init__(self) -> None:
+        self._intervals: dict[str, tuple[float, float]] = {}  # first attempt, last failure
+
+    def record_success(self, name: str) -> None:
+        self._intervals.pop(name, None)
+
+    def record_failure(self, name: str, started_at: float, failed_at: float) -> None:
+        first, last = self._intervals.get(name, (started_at, failed_at))
+        is_expired = started_at - last > _FAILURE_EXPIRY_SECONDS
+        self._intervals[name] = (started_at if is_expired else first, failed_at)
+
+    def is_persistent(self, now: float) -> bool:
+        return any(
+            last - first > _MIN_FAILURE_SECONDS and now - last < _FAILURE_EXPIRY_SECONDS
+            for first, last in self._intervals.values()
+        )
 
 
 class ShardHost:
@@ -26,15 +48,19 @@ class ShardHost:
         peers: Peers,
         placement: Placement,
         archives: Archives,
-        disk: DiskMonitor,
         thread_count: int,
     ) -> None:
         self._catalog, self._peers, self._placement = catalog, peers, placement
-        self._archives, self._disk, self._thread_count = archives, disk, thread_count
+        self._archives, self._thread_count = archives, thread_count
         self.replicas: dict[str, BankReplica] = {}
         self._updates = SingleFlight()
+        self._load_failures = LoadFailures()
         self._surplus_since: dict[str, float] = {}
         self._assigned: dict[str, tuple[int, ...]] = {}
+
+    @property
+    def can_load(self) -> bool:
+        return not self._load_failures.is_persistent(time.monotonic())
 
     async def open_replica(self, name: str) -> BankReplica:
         archive = await self._archives.open_archive(name)
@@ -75,11 +101,13 @@ class ShardHost:
                 await (await self.open_replica(archive.name)).delete_cached_blobs()
 
     async def _follow_head(self, name: str) -> None:
+        started_at = time.monotonic()
         try:
             replica = await self.open_replica(name)
             await replica.follow_head(self._catalog.heads[name], self._list_served_shards(name))
-        except Exception as error:
-            self._disk.record_error(error)
+            self._load_failures.record_success(name)
+        except Exception:
+            self._load_failures.record_failure(name, started_at, time.monotonic())
             await asyncio.sleep(1.0)
             raise
 

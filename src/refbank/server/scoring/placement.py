@@ -41,10 +41,10 @@ class Placement:
             and (state := self._peers.get_state(member))
             and state.can_score
         }
-        # A node that cannot write cannot load new versions; it serves until others have taken over.
-        writable = {member: state for member, state in states.items() if state.can_write}
+        # A node that cannot load new versions serves its old ones until others have taken over.
+        loading = {member: state for member, state in states.items() if state.can_load}
         hosts = [
-            Host(m, s.core_count, s.shard_memory_bytes) for m, s in (writable or states).items()
+            Host(m, s.core_count, s.shard_memory_bytes) for m, s in (loading or states).items()
         ]
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts

@@ -62,6 +62,7 @@ _NETWORK_FAULTS: list[Fault] = [
     network_faults.drop_connections_one_way,
     network_faults.drop_replies_to_plants,
     network_faults.drop_random_packets,
+    network_faults.block_merger_connections,
     network_faults.block_replica_connections,
     network_faults.reboot_silently,
     membership_faults.cut_off_plant,

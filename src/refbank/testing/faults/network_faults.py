@@ -8,7 +8,9 @@ import signal
 import time
 from collections.abc import Iterable, Iterator
 
+from refbank.server.cluster.peers import rank_members
 from refbank.testing.faults import targets
+from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.sandbox import Network
 from refbank.testing.faults.testbed import FaultTestbed
 
@@ -95,6 +97,18 @@ def drop_packets_one_way(testbed: FaultTestbed) -> None:
 
 def drop_connections_one_way(testbed: FaultTestbed) -> None:
     _drop_one_way(testbed, _REQUEST_CONDITION)
+
+
+def block_merger_connections(testbed: FaultTestbed) -> None:
+    """The preferred mergers can take the lease, but no other node can fetch their drafts."""
+    members = {testbed.cluster.members[index]: index for index in testbed.voters}
+    ranking = rank_members(members, testbed.rng.choice(PART_TYPES).name)
+    mergers = [members[member] for member in ranking[: (len(ranking) - 1) // 2]]
+    others = testbed.list_other_nodes(mergers)
+    with open_network(testbed) as network:
+        network.drop_packets(list_hosts(others), list_hosts(mergers), _REQUEST_CONDITION)
+        testbed.expect_publishing()
+        testbed.expect_publishing()
 
 
 def block_replica_connections(testbed: FaultTestbed) -> None:

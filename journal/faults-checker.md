@@ -1,0 +1,59 @@
+# The history checker and the fault harness
+
+## Problem
+
+P1 to P5 had to be checked by code that shares nothing with the product, on real processes, with at
+least 1,000 faults in well under an hour.
+
+## Decisions
+
+**Commit times come from head reads.** P1 speaks of versions *committed* after an acknowledgement,
+and a client cannot see a commit. `created_at` and `acknowledged_at` are the nodes' wall clocks,
+which the tests move. Instead each upload is followed by a quorum read of the head: every version
+above that head was committed after the acknowledgement. The read's own freshness is checked against
+every version that any client had seen. No search for a linearization is needed.
+
+**Banks are rebuilt from what clients sent.** A snapshot stores only vector IDs and a digest of the
+export. A wrong export therefore cannot serve as the reference for a wrong score.
+
+**Small banks, everything checked.** With 200 to 1,000 rows the checker recomputes every certificate
+and every score: 662 versions and 61,554 scores took 50 s on one core. The price is that the
+campaign says nothing about merge times at 2M rows, or about kernels that only large banks reach.
+Greedy selection runs on about 8 versions of each part type, because the certificate implies it.
+
+**Liveness is asserted during the fault,** not after it is undone. Five of the seven findings in
+[faults-findings.md](faults-findings.md) would have passed a check after healing.
+
+**Namespaces and loop devices** in place of a proxy or a fake file system. nftables drops real
+packets, etcd's too. ext4's shutdown ioctl without a log flush drops unsynced writes, and its freeze
+ioctl makes writes hang. A PID namespace ends all processes with the run.
+
+## Can it fail?
+
+`tests/history` plants violations in a model history, one at a time. Three bugs were also planted in
+copies of the product:
+
+| Planted bug | Faults | Result |
+| --- | --- | --- |
+| No `fsync` in `files.py` | `cut_all_power` | Caught at the first fault: the nodes came back without valid state (P5) |
+| The commit ignores whether the tail has grown | none needed | Caught within 12 s: an acknowledged contribution was missing, and a resend got a new receipt (P1) |
+| An upload is not conditional on the head | `stop@ingest-after-replication` | Caught at the second fault: the part type's merges failed from then on (P5) |
+
+## What went wrong
+
+- **Random targets miss.** Two full disks hit both replicas of a given part type one time in ten.
+  The first two tries passed, and the bug appeared only among 40 parallel runs. Faults that choose
+  the replicas, the merger or the leader now stand beside the random ones.
+- **The local power loss was too polite.** It dropped unsynced writes, but the kernel still closed
+  the node's connections, so it could not show the worst finding. It now replaces the node's network
+  namespace too.
+- **Random bit flips in etcd's file** almost never hit a live record, so one fault aims at them.
+- **libfaketime 0.9.10** makes timed condition waits return at once, so threads spin for the GIL: a
+  small test took 5.0 CPU seconds in place of 0.33. It slowed 20 runs so much that they were
+  abandoned. `FAKETIME_FORCE_MONOTONIC_FIX=0` ends that. It also breaks `time.sleep`, so only nodes
+  under a clock fault load it. etcd, as a Go program, ignores it; its clock was moved only on
+  separate machines.
+- **An aborted run** has unpublished contributions and few snapshots, so its report has follow-up
+  violations. Read the first one.
+- **Wrong guess:** I expected lost or duplicated contributions around garbage collection, lease
+  takeover and rejoining. There were none. Every finding was a node that looked healthy and was not.

@@ -28,9 +28,9 @@ Two-round routing remains for banks that exceed a node's memory. Broadcast stays
   than the search of the bank. That is why routing is not the default even though its bytes are few.
 - The first router made co-located shards 2.7 times slower than one index, because its boundaries cut
   clusters into fragments. With the index's own partition as pivots, that fell to 1.1.
-- A first run on `overlapping` never finished: the load raised the replica count until 8 nodes could
-  not hold one shard each. In the second, the client's bytes and CPU time show that it still used a
-  node with all shards, so only two of its figures count: 54 ms on one node, 101 ms for broadcast.
+- A first run on `overlapping` never reached the spread layout, probably because the load raised the
+  replica count until 8 nodes could not hold one shard each. In the second, the client's bytes and CPU
+  time suggest that it still used a node with all shards, so only two of its figures count: 54 ms on one node, 101 ms for broadcast.
 
 ## Batching across requests: measured, not built
 

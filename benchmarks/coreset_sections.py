@@ -113,8 +113,7 @@ def measure_variants(name, thread_count, capacity, leaf_size):
             costs[version_count, variant] = {
                 "rounds_per_version": np.mean([result.round_count for result in results]),
                 "rescored_per_row": sum(result.rescored_count for result in results) / row_count,
-                "removed_per_row": sum(len(result.removed_vector_ids) for result in results)
-                / row_count,
+                "removed_per_row": bank.removed_count / row_count,
                 "cpu_seconds": time.process_time() - start_time,
             }
     ratios = compare_policies(workload.vectors, workload.held_out, capacity, row_ids, thread_count)
@@ -160,7 +159,7 @@ def measure_cost(name, thread_count, capacity, history_leaf_size, new_leaf_sizes
         yield row | {
             "rounds": result.round_count,
             "rescored_rows": result.rescored_count,
-            "added_rows": len(result.added_vector_ids),
+            "added_rows": int((result.state.get_member_ids() >= row["history_rows"]).sum()),
         }
 
 

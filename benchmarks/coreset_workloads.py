@@ -68,6 +68,7 @@ class CertifiedBank:
         self.source, self.capacity, self.epsilon = ArraySource(vectors), capacity, epsilon
         self.thread_count = thread_count
         self.state, self.indexes, self.threshold = CoverageState.create_empty(), [], 0.0
+        self.removed_count = 0  # by all calls of `merge_version`
 
     def score_new_vectors(self, end):
         rows = self.source.vectors[self.state.vector_count : end]
@@ -107,7 +108,9 @@ class CertifiedBank:
         """Merge the rows before `end` that are new, and return the `RepairResult`."""
         distances, nearest_ids = self.score_new_vectors(end)
         proposal = self.propose_vectors(distances, leaf_size)
+        old_ids = self.state.get_member_ids()
         result = self.repair_proposal(distances, nearest_ids, proposal)
+        self.removed_count += len(np.setdiff1d(old_ids, self.state.get_member_ids()))
         self.rebuild_index()
         return result
 

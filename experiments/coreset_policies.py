@@ -42,10 +42,7 @@ class RereducedBank(CertifiedBank):
         distances = np.full(self.state.vector_count + len(distances), np.inf)
         self.state, self.indexes = CoverageState.create_empty(), []
         proposal = replace(create_leaf_summary(0, distances[ids]), vector_ids=ids)
-        result = super().repair_proposal(distances, np.full(len(distances), -1), proposal)
-        return replace(
-            result, removed_vector_ids=np.setdiff1d(old_ids, self.state.get_member_ids())
-        )
+        return super().repair_proposal(distances, np.full(len(distances), -1), proposal)
 
 
 class SampleSeededBank(CertifiedBank):
@@ -58,11 +55,11 @@ class SampleSeededBank(CertifiedBank):
         return replace(create_leaf_summary(0, distances[ids]), vector_ids=ids)
 
 
-def _evict_later_endpoint(state, first_ids, second_ids):
+def _evict_later_endpoint(bank, first_ids, second_ids):
     return first_ids, second_ids
 
 
-def _evict_earlier_endpoint(state, first_ids, second_ids):
+def _evict_earlier_endpoint(bank, first_ids, second_ids):
     return second_ids, first_ids
 
 

@@ -10,6 +10,7 @@ from refbank.banks import checkpoints, layout, merging, tasks
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors, rebuild_index
 from refbank.banks.shards import load_shard
 from refbank.banks.verify import verify_version
+from refbank.coreset.cells import MAX_SMALL_RUN_COUNT
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.search import search_indexes
 from refbank.storage.blobs import MissingBlobError
@@ -239,7 +240,7 @@ def test_manifests_stay_small_and_shards_balanced_under_drift(create_publisher, 
         manifests.append(
             manifest := publisher.publish_version([publisher.create_contribution(rows)])
         )
-        assert len(manifest.checkpoint) <= checkpoints.MAX_CHANGE_SET_COUNT
+        assert len(manifest.checkpoint) <= checkpoints.MAX_CHANGE_SET_COUNT + MAX_SMALL_RUN_COUNT
         for shard, shard_layout in enumerate(manifest.shards):
             assert len(shard_layout.deltas) <= 3
             assert shard_layout.changed_row_count <= max(shard_layout.base_row_count, 1)

@@ -5,12 +5,12 @@ import pytest
 
 from refbank.coreset import (
     ArraySource,
-    CoverageChanges,
     CoverageState,
     create_leaf_summary,
     reduce_subtree,
     repair_bank,
 )
+from refbank.coreset.state import Assignments
 from refbank.search import ExactIndex, search_indexes
 
 
@@ -61,11 +61,11 @@ class CheckedBank:
             thread_count=self.thread_count,
         )
         self.retracted_ids.update(retracted_ids)
-        self.check_changes(result)
-        self.state = CoverageState.from_arrays(result.state.get_arrays())
-        for array in self.state.get_arrays().values():
+        self.state = result.state
+        for array in (*self.state.members, *self.state.resident):
             array.flags.writeable = False
         self.member_ids = self.state.get_member_ids()
+        self.check_assignments()
         self.check_certificate(result)
         self.threshold = result.coverage_radius
         return result
@@ -73,14 +73,27 @@ class CheckedBank:
     def get_live_vectors(self):
         return np.delete(self.vectors, sorted(self.retracted_ids), axis=0)
 
-    def check_changes(self, result):
-        restored = self.state.apply_changes(
-            CoverageChanges.from_arrays(result.changes.get_arrays())
-        )
-        np.testing.assert_equal(restored.get_arrays(), result.state.get_arrays())
-        old_ids, new_ids = set(self.member_ids), set(result.state.get_member_ids())
-        assert result.added_vector_ids.tolist() == sorted(new_ids - old_ids)
-        assert result.removed_vector_ids.tolist() == sorted(old_ids - new_ids)
+    def check_assignments(self):
+        """Each live vector outside the bank has one assignment, with the true distance."""
+        members, parts = self.state.members, [self.state.resident]
+        slots = {vector_id: slot for slot, vector_id in enumerate(members.vector_ids)}
+        sizes, radii = np.zeros(len(members.vector_ids)), np.zeros(len(members.vector_ids))
+        for run in self.state.runs:
+            stored = run.reader.read_assignments(None)
+            owners = np.array([slots.get(vector_id, -1) for vector_id in stored.covering_ids])
+            is_live = (owners >= 0) & (members.first_run_numbers[owners] <= run.number)
+            assert 0 < run.live_count == is_live.sum()
+            np.add.at(sizes, owners[is_live], 1)
+            np.maximum.at(radii, owners[is_live], stored.distances[is_live])
+            parts.append(stored.select(is_live))
+        np.testing.assert_equal((members.cell_sizes, members.cell_radii), (sizes, radii))
+        ids, covering_ids, distances = Assignments.concatenate(parts)
+        live_ids = [i for i in [*ids, *self.member_ids] if i not in self.retracted_ids]
+        assert sorted([*live_ids, *self.retracted_ids]) == list(range(self.state.vector_count))
+        assert np.isin(covering_ids, self.member_ids).all()
+        vectors = self.vectors.astype(np.float64)
+        expected = np.linalg.norm(vectors[ids] - vectors[covering_ids], axis=1)
+        np.testing.assert_allclose(distances, expected, rtol=1e-12)
 
     def check_certificate(self, result):
         live, rows = self.get_live_vectors(), self.vectors[self.member_ids]

@@ -6,12 +6,31 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from refbank.coreset import CoverageState, repair, repair_bank, select_greedy, sources, working_bank
+from refbank.coreset import (
+    Summary,
+    cells,
+    create_leaf_summary,
+    recompute_state,
+    repair,
+    repair_bank,
+    select_greedy,
+    sources,
+    working_bank,
+)
 from refbank.errors import InvalidInputError, RefbankError
+from refbank.search import ExactIndex
 from refbank.testing.mixture import PROFILES, Mixture
 
 points = st.lists(st.tuples(st.integers(0, 12), st.integers(0, 3)), min_size=1, max_size=3)
 versions = st.tuples(st.lists(points, min_size=1, max_size=2), st.sets(st.integers(0, 12)))
+
+
+@pytest.fixture(autouse=True, scope="module")
+def retain_one_resident_vector():
+    """Without this, small inputs would never reach a cell."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(working_bank, "RETAINED_RESIDENT_COUNT", 1)
+        yield
 
 
 @settings(max_examples=150, deadline=None)
@@ -37,8 +56,13 @@ def test_radius_is_within_certified_factor_of_optimum(
             assert result.coverage_radius <= result.certified_factor * optimum * (1 + 1e-12)
 
 
+@pytest.mark.parametrize("max_run_size", [8, 200, cells.MAX_RUN_SIZE])
 @pytest.mark.parametrize("seed", range(12))
-def test_random_histories_with_ties_retractions_and_capacity_growth(create_bank, seed):
+def test_random_histories_with_ties_retractions_and_capacity_growth(
+    create_bank, monkeypatch, seed, max_run_size
+):
+    monkeypatch.setattr(cells, "MAX_RUN_SIZE", max_run_size)
+    monkeypatch.setattr(cells, "MAX_SMALL_RUN_COUNT", 2)
     rng = np.random.default_rng(seed)
     bank = create_bank(int(rng.integers(2, 60)), epsilon=[0.0, 0.01, 0.1][seed % 3])
     for version in range(10):
@@ -101,14 +125,17 @@ def test_separation_includes_cross_shard_pairs(create_bank):
 
 def test_bank_that_is_not_full_holds_every_distinct_vector(create_bank):
     bank = create_bank(10)
-    assert bank.merge([0, 1000, 0.0], [1000, -0.0]).added_vector_ids.tolist() == [0, 1]
+    bank.merge([0, 1000, 0.0], [1000, -0.0])
+    assert bank.member_ids.tolist() == [0, 1]
     result = bank.merge([1, 1001, 1000])
     assert (result.coverage_radius, result.separation, result.certified_factor) == (0, 1, 1)
 
 
 def test_hash_collisions_lose_no_vector(create_bank, monkeypatch):
-    monkeypatch.setattr(working_bank, "_hash_vectors", lambda rows: rows[:, 0] % 2)
-    assert create_bank(9).merge([0, 2, 4, 4, 1, 7]).added_vector_ids.tolist() == [0, 1, 2, 4, 5]
+    monkeypatch.setattr(repair, "_hash_vectors", lambda rows: rows[:, 0] % 2)
+    bank = create_bank(9)
+    bank.merge([0, 2, 4, 4, 1, 7])
+    assert bank.member_ids.tolist() == [0, 1, 2, 4, 5]
 
 
 def test_capacity_one_has_factor_two(create_bank):
@@ -121,16 +148,18 @@ def test_capacity_one_has_factor_two(create_bank):
 def test_retraction_refills_from_history(create_bank):
     bank = create_bank(2)
     bank.merge([0, 1, 2], [1000])
-    result = bank.merge(retracted_ids=[3])
-    assert (result.removed_vector_ids.tolist(), result.added_vector_ids.tolist()) == ([3], [2])
+    bank.merge(retracted_ids=[3])
+    assert bank.member_ids.tolist() == [0, 2]
     assert bank.merge(retracted_ids=[0, 1, 2, 3]).coverage_radius == 0
-    assert bank.merge([1000]).added_vector_ids.tolist() == [4]
+    bank.merge([1000])
+    assert bank.member_ids.tolist() == [4]
 
 
 def test_duplicate_replaces_retracted_row(create_bank):
     bank = create_bank(5)
     bank.merge([7, 9], [7])
-    assert bank.merge(retracted_ids=[0]).added_vector_ids.tolist() == [2]
+    bank.merge(retracted_ids=[0])
+    assert bank.member_ids.tolist() == [1, 2]
 
 
 @pytest.mark.parametrize(("offset", "scale"), [(100, 1e-3), (1e6, 1), (0, 1e-30), (0, 1e15)])
@@ -156,19 +185,58 @@ def test_candidates_and_reads_are_bounded(create_bank, monkeypatch):
     bank.merge(retracted_ids=bank.member_ids.tolist())
 
 
-def test_work_follows_new_input_not_history(create_bank):
+@pytest.fixture
+def resident_counts(monkeypatch):
+    """The number of assignments in memory after each load."""
+    counts, add_resident = [], working_bank.WorkingBank.add_resident
+
+    def add_and_count(bank, *arguments):
+        add_resident(bank, *arguments)
+        counts.append(len(bank.resident.vector_ids))
+
+    monkeypatch.setattr(working_bank.WorkingBank, "add_resident", add_and_count)
+    return counts
+
+
+def test_work_follows_new_input_not_history(create_bank, resident_counts):
     rng, bank = np.random.default_rng(0), create_bank(400)
     bank.merge(rng.standard_normal((20_000, 6)))
+    resident_counts.clear()
     results = [bank.merge(rng.standard_normal((100, 6))) for _ in range(5)]
+    results.append(bank.merge(retracted_ids=range(200)))
     assert sum(result.rescored_count for result in results) < 2500
+    assert max(resident_counts) < 5000
+
+
+def test_memory_is_bounded_when_the_whole_history_is_rescored(
+    create_bank, resident_counts, monkeypatch
+):
+    monkeypatch.setattr(cells, "MAX_RUN_SIZE", 200)
+    monkeypatch.setattr(repair, "READ_BATCH_ROW_COUNT", 100)
+    rng, bank = np.random.default_rng(0), create_bank(50)
+    for _ in range(50):
+        bank.merge(rng.random((100, 3)))
+    assert len(bank.state.runs) <= 2 * 5000 / 200 + cells.MAX_SMALL_RUN_COUNT
+    assert bank.merge(1000 * rng.random((100, 3))).rescored_count > 4500
+    bank.merge(retracted_ids=range(5000, 5100))
+    index = ExactIndex.build(bank.vectors[bank.member_ids], row_ids=bank.member_ids)
+    source = sources.ArraySource(bank.vectors)
+    bank.state = recompute_state(index, source, 5100, np.arange(5000, 5100))
+    bank.merge(rng.random((100, 3)))
+    assert max(resident_counts) <= 2 * 200 + 50
 
 
 def test_result_does_not_depend_on_shard_count(create_bank):
     history = np.random.default_rng(0).integers(0, 20, (6, 80, 2))
     banks = [create_bank(30, shard_count=count) for count in (1, 5)]
     for contribution in history:
-        first, second = (bank.merge(contribution).state.get_arrays() for bank in banks)
+        first, second = (bank.merge(contribution).state.members for bank in banks)
         np.testing.assert_equal(first, second)
+
+
+def replace_column(state, table_name, **columns):
+    arrays = {name: np.array(values) for name, values in columns.items()}
+    return replace(state, **{table_name: getattr(state, table_name)._replace(**arrays)})
 
 
 @pytest.fixture
@@ -181,7 +249,8 @@ def arguments(create_bank):
 @pytest.mark.parametrize(
     ("position", "corrupt", "message"),
     [
-        (0, lambda state: replace(state, covering_ids=np.ones(4, np.int64)), "no covering row"),
+        (0, lambda state: replace_column(state, "resident", covering_ids=[1]), "no covering row"),
+        (0, lambda state: replace_column(state, "members", cell_sizes=[1] * 3), "no covering row"),
         (1, lambda indexes: indexes[:1], "not the 3 members"),
         (3, lambda distances: distances * np.nan, "new_distances"),
         (3, lambda distances: distances * np.inf, "no covering row"),
@@ -213,19 +282,10 @@ def test_unfinished_repair_raises(arguments, monkeypatch):
         repair_bank(*arguments[:5], None, capacity=3, epsilon=0.01)
 
 
-def test_change_sets_apply_only_in_order(create_bank):
-    bank = create_bank(2)
-    first, second = bank.merge([0, 1, 2]).changes, bank.merge([50]).changes
-    restored = CoverageState.create_empty().apply_changes(first, second)
-    np.testing.assert_equal(restored.get_arrays(), bank.state.get_arrays())
-    with pytest.raises(InvalidInputError, match="vector_count=3"):
-        CoverageState.create_empty().apply_changes(second)
-
-
 def test_unknown_format_version_is_refused():
-    arrays = {**CoverageState.create_empty().get_arrays(), "format_version": np.array([99])}
+    arrays = {**create_leaf_summary(0, [1.0]).get_arrays(), "format_version": np.array([99])}
     with pytest.raises(InvalidInputError, match="format_version=99"):
-        CoverageState.from_arrays(arrays)
+        Summary.from_arrays(arrays)
 
 
 def test_retraction_invalidates_distances_of_reduced_proposal(create_bank):

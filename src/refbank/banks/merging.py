@@ -15,10 +15,11 @@ from numpy.typing import NDArray
 
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
 from refbank.banks.contributions import CONTRIBUTION_DTYPE, VectorReader
-from refbank.banks.coverage import recompute_state, score_vectors
+from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
 from refbank.banks.row_changes import compute_rows_digest, replay_row_changes, write_row_changes
+from refbank.banks.runs import StoredRun
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.shards import LoadedShard, load_shard
 from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
@@ -29,6 +30,7 @@ from refbank.coreset import (
     Summary,
     create_leaf_summary,
     merge_summaries,
+    recompute_state,
     reduce_subtree,
     repair_bank,
 )
@@ -167,6 +169,7 @@ def build_draft(
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
     reader = VectorReader(blobs, ledger.table, part_type.dimension)
+    write_run = functools.partial(StoredRun.write, blobs)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
     elif recompute:
@@ -174,7 +177,9 @@ def build_draft(
         ids = replay_row_changes(blobs, base)
         index = ExactIndex.build(reader.read_vectors(ids), row_ids=ids, thread_count=thread_count)
         retracted_ids = list_vector_ids(ledger.earlier_retracted)
-        state = recompute_state(index, reader, base.vector_count, retracted_ids, thread_count)
+        state = recompute_state(
+            index, reader, base.vector_count, retracted_ids, write_run, thread_count
+        )
         indexes, checkpoint = [index], Checkpoint(state)
     else:
         indexes = _load_indexes(blobs, base.shards, thread_count)
@@ -195,6 +200,7 @@ def build_draft(
         capacity=part_type.capacity,
         epsilon=part_type.epsilon,
         retracted_vector_ids=ledger.new_retracted_ids,
+        write_run=write_run,
         thread_count=thread_count,
     )
     trigger_failpoint("draft-after-repair")
@@ -204,7 +210,7 @@ def build_draft(
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
     else:
-        layout = writer.update_layout(base, [np.sort(i.get_row_ids()) for i in indexes], row_ids)
+        layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids)
     for digest in _cached_shards.keys() - {shard.base for shard in layout.shards}:
         del _cached_shards[digest]
     _cached_shards.update({shard.layout.base: shard for shard in writer.indexed_shards})
@@ -259,9 +265,7 @@ def build_draft(
         row_changes=write_row_changes(blobs, parent, parent_ids, row_ids),
         router=layout.router,
         shards=layout.shards,
-        checkpoint=write_checkpoint(
-            blobs, checkpoint, result.state, result.changes.vector_ids, binding
-        ),
+        checkpoint=write_checkpoint(blobs, checkpoint, result.state, binding),
         router_row_count=layout.router_row_count,
         router_change_count=layout.router_change_count,
     )

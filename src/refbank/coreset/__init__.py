@@ -1,9 +1,9 @@
 """Farthest-first selection, the merge tree and the coverage certificate. No I/O."""
 
 from refbank.coreset.greedy import GreedyResult, extend_greedy, select_greedy
-from refbank.coreset.repair import RepairResult, repair_bank
+from refbank.coreset.repair import RepairResult, recompute_state, repair_bank
 from refbank.coreset.sources import ArraySource, VectorSource
-from refbank.coreset.state import CoverageChanges, CoverageState
+from refbank.coreset.state import CoverageState
 from refbank.coreset.tree import (
     FAN_IN,
     Summary,
@@ -15,7 +15,6 @@ from refbank.coreset.tree import (
 __all__ = [
     "FAN_IN",
     "ArraySource",
-    "CoverageChanges",
     "CoverageState",
     "GreedyResult",
     "RepairResult",
@@ -24,6 +23,7 @@ __all__ = [
     "create_leaf_summary",
     "extend_greedy",
     "merge_summaries",
+    "recompute_state",
     "reduce_subtree",
     "repair_bank",
     "select_greedy",

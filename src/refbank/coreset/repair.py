@@ -8,33 +8,43 @@ R <= (1 + epsilon) * s. docs/guarantee.md proves the resulting factor and termin
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
+from refbank.coreset.certificate import compute_radius, compute_separation, find_closest_members
 from refbank.coreset.greedy import extend_greedy, find_largest
-from refbank.coreset.sources import VectorSource, read_all_vectors
-from refbank.coreset.state import COVERED, RETRACTED, CoverageChanges, CoverageState
+from refbank.coreset.sources import (
+    READ_BATCH_ROW_COUNT,
+    VectorSource,
+    read_all_vectors,
+    read_batches,
+)
+from refbank.coreset.state import (
+    Assignments,
+    CoverageState,
+    Indices,
+    Members,
+    MemoryRun,
+    RunWriter,
+    find_positions,
+)
 from refbank.coreset.tree import Summary
 from refbank.coreset.working_bank import WorkingBank
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
-from refbank.vectors import Distances, VectorIds
+from refbank.vectors import Distances, VectorIds, Vectors
 
 # A round holds the vectors of at most max(capacity, this many) candidates in memory.
 MIN_CANDIDATE_LIMIT = 1 << 18
-FIRST_RESCORE_COUNT = 64
 
 
 @dataclass(frozen=True, eq=False)
 class RepairResult:
-    """A certified bank. The ID arrays ascend and are relative to the input state."""
+    """A certified bank."""
 
     state: CoverageState
-    changes: CoverageChanges
-    added_vector_ids: VectorIds
-    removed_vector_ids: VectorIds
     coverage_radius: float
     separation: float | None  # None with fewer than 2 rows
     certified_factor: float  # bound on coverage_radius / optimal radius; 1 if the radius is 0
@@ -53,6 +63,7 @@ def repair_bank(
     capacity: int,
     epsilon: float,
     retracted_vector_ids: ArrayLike = (),
+    write_run: RunWriter = MemoryRun,
     thread_count: int = 1,
 ) -> RepairResult:
     """Return a certified bank over the vectors of `state` and the new vectors. No input changes.
@@ -64,85 +75,142 @@ def repair_bank(
     """
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
-    working_state = state.append_vectors(new_nearest_ids, new_distances)
-    bank = WorkingBank(working_state, state.vector_count, bank_indexes, source, thread_count)
-    _check_covering_rows(bank)
+    bank = WorkingBank(state, bank_indexes, source, write_run, thread_count)
+    if not np.array_equal(indexed_ids := bank.indexes.get_row_ids(), state.get_member_ids()):
+        raise RefbankError(
+            f"bank_indexes hold {len(indexed_ids)} rows, which are not the "
+            f"{bank.members.count} members of the coverage state"
+        )
+    new_ids = state.vector_count + np.arange(len(new_distances))
+    bank.add_resident(Assignments(new_ids, new_nearest_ids, new_distances), bank.indexes.epoch)
+    bank.check_covering_rows()
     if proposal is not None:
         _check_proposal(proposal, state.vector_count, new_distances)
 
     if len(retracted_ids):
-        bank.remove_vectors(retracted_ids, RETRACTED)
+        bank.retract_vectors(retracted_ids)
     repair = _Repair(bank, capacity, epsilon)
     if proposal is not None:
         repair.insert_proposal(proposal)
     while repair.run_round():
         pass
 
-    radius, separation = _compute_radius(bank), _compute_separation(bank)
-    _check_covering_rows(bank)
-    is_full = bank.member_count == capacity
+    radius, separation = compute_radius(bank), compute_separation(bank)
+    bank.check_covering_rows()
+    is_full = bank.members.count == capacity
     if radius > 0 and not (is_full and radius <= (1 + epsilon) * separation and radius < np.inf):
         raise RefbankError(
             f"the certificate fails: coverage_radius={radius}, separation={separation}, "
-            f"epsilon={epsilon}, row_count={bank.member_count}, capacity={capacity}"
+            f"epsilon={epsilon}, row_count={bank.members.count}, capacity={capacity}"
         )
-    old_ids, new_ids = state.get_member_ids(), working_state.get_member_ids()
     return RepairResult(
-        state=working_state,
-        changes=working_state.compute_changes(state),
-        added_vector_ids=new_ids[~np.isin(new_ids, old_ids)],
-        removed_vector_ids=old_ids[~np.isin(old_ids, new_ids)],
+        state=bank.save_state(state.vector_count + len(new_ids)),
         coverage_radius=radius,
         separation=separation if separation < np.inf else None,
         certified_factor=2 * max(1.0, radius / separation) if radius > 0 else 1.0,
         round_count=repair.round_count,
-        rescored_count=bank.rescored_count,
+        rescored_count=bank.indexes.rescored_count,
     )
+
+
+def recompute_state(
+    index: ExactIndex,
+    source: VectorSource,
+    vector_count: int,
+    retracted_vector_ids: VectorIds,
+    write_run: RunWriter = MemoryRun,
+    thread_count: int = 1,
+) -> CoverageState:
+    """Return the coverage state of the first `vector_count` vectors in the bank `index`."""
+    member_ids = index.get_row_ids()
+    members = Members.create_free(len(member_ids))._replace(vector_ids=member_ids)
+    state = replace(CoverageState.create_empty(), members=members)
+    bank = WorkingBank(state, [index], source, write_run, thread_count)
+    if len(retracted_vector_ids):
+        bank.retract_vectors(retracted_vector_ids)
+    bank.rescore_members(np.arange(len(member_ids)))
+    batches = (
+        np.arange(start, min(start + READ_BATCH_ROW_COUNT, vector_count))
+        for start in range(0, vector_count, READ_BATCH_ROW_COUNT)
+    )
+    bank.load_assignments(
+        Assignments.create_uncovered(ids[find_positions(member_ids, ids) < 0]) for ids in batches
+    )
+    return bank.save_state(vector_count)
 
 
 class _Repair:
     def __init__(self, bank: WorkingBank, capacity: int, epsilon: float) -> None:
         self._bank, self._capacity, self._slack = bank, capacity, 1 + epsilon
+        self._cell_count = 1  # to load next
         self.round_count = 0
 
+    @property
+    def _free_count(self) -> int:
+        return self._capacity - self._bank.members.count
+
+    def _compute_threshold(self) -> float:
+        """Return the distance above which a vector is uncovered."""
+        return 0.0 if self._free_count else self._slack * compute_separation(self._bank)
+
     def insert_proposal(self, proposal: Summary) -> None:
-        state, vector_ids = self._bank.state, proposal.vector_ids
+        resident = self._bank.resident
+        positions = find_positions(resident.vector_ids, proposal.vector_ids)
+        positions = positions[positions >= 0]
         # A retraction of a proposed vector or of its covering row invalidates the recorded order.
-        is_current = np.array_equal(state.distances[vector_ids], proposal.bank_distances)
+        is_current = np.array_equal(resident.distances[positions], proposal.bank_distances)
         if len(proposal.selection_distances) and is_current:
-            covering_ids = proposal.selection_covering_ids
-            covering_ids = np.where(covering_ids >= 0, covering_ids, state.covering_ids[vector_ids])
-            self._insert_prefix(vector_ids, covering_ids, proposal.selection_distances)
+            ids = proposal.selection_covering_ids
+            ids = np.where(ids >= 0, ids, resident.covering_ids[positions])
+            self._insert_prefix(Assignments(proposal.vector_ids, ids, proposal.selection_distances))
         else:
-            self._insert_uncovered(np.sort(vector_ids))
+            self._insert_uncovered(np.sort(positions), self._compute_threshold())
 
     def run_round(self) -> bool:
-        """Insert one batch of uncovered vectors. Return False if there is none."""
-        return self._insert_uncovered(np.flatnonzero(self._bank.state.statuses == COVERED))
-
-    def _insert_uncovered(self, vector_ids: VectorIds) -> bool:
-        bank, state = self._bank, self._bank.state
-        is_full = bank.member_count == self._capacity
-        threshold = self._slack * _compute_separation(bank) if is_full else 0.0
-        vector_ids = vector_ids[state.distances[vector_ids] > threshold]
-        bank.rescore_covered(vector_ids)
-        vector_ids = vector_ids[state.distances[vector_ids] > threshold]
-        if len(vector_ids) == 0:
+        """Insert uncovered vectors, or load cells that may hold some. Return False if done."""
+        bank = self._bank
+        bank.load_orphans()
+        threshold, cell_radius = self._compute_threshold(), bank.compute_cell_radius()
+        # Farthest first: a resident vector waits while a cell may hold a farther one.
+        floor = max(threshold, float(np.nextafter(cell_radius, 0.0)))
+        if self._insert_uncovered(np.arange(len(bank.resident.vector_ids)), floor):
+            return True
+        if cell_radius <= threshold:
             return False
-        if len(vector_ids) <= self._capacity - bank.member_count:
-            self.round_count += 1
-            bank.insert_distinct(vector_ids)
-        else:
-            self._insert_farthest(vector_ids, threshold)
+        self._cell_count = min(max(4 * self._cell_count, self._free_count), self._capacity)
+        bank.load_widest_cells(self._cell_count, threshold)
         return True
 
-    def _insert_farthest(self, vector_ids: VectorIds, threshold: float) -> None:
-        bank, state = self._bank, self._bank.state
-        candidate_limit = max(self._capacity, MIN_CANDIDATE_LIMIT)
-        vector_ids = vector_ids[find_largest(state.distances[vector_ids], candidate_limit)]
+    def _insert_uncovered(self, positions: Indices, threshold: float) -> bool:
+        bank = self._bank
+        positions = positions[bank.resident.distances[positions] > threshold]
+        bank.rescore_resident(positions)
+        positions = positions[bank.resident.distances[positions] > threshold]
+        if len(positions) == 0:
+            return False
+        if threshold == 0 and len(positions) <= self._free_count:
+            self._insert_distinct(bank.resident.select(positions))
+        else:
+            limit = max(self._capacity, MIN_CANDIDATE_LIMIT)
+            positions = positions[find_largest(bank.resident.distances[positions], limit)]
+            self._insert_farthest(bank.resident.select(positions), threshold)
+        return True
+
+    def _insert_distinct(self, candidates: Assignments) -> None:
+        """Insert the first of each group of equal hashes. A collision only postpones the others."""
+        self.round_count += 1
+        bank = self._bank
+        batches = read_batches(bank.source, candidates.vector_ids)
+        hashes = np.concatenate([_hash_vectors(vectors) for _, vectors in batches])
+        inserted = candidates.select(np.sort(np.unique(hashes, return_index=True)[1]))
+        bank.swap_members(inserted, np.empty(0, np.int64))
+        bank.rescore_members(bank.members.find_slots(inserted.vector_ids), bank.indexes.epoch - 1)
+
+    def _insert_farthest(self, candidates: Assignments, threshold: float) -> None:
+        bank, vector_ids = self._bank, candidates.vector_ids
         greedy = extend_greedy(
             read_all_vectors(bank.source, vector_ids),
-            state.distances[vector_ids],
+            candidates.distances,
             self._capacity,
             threshold,
             thread_count=bank.thread_count,
@@ -150,45 +218,34 @@ class _Repair:
         selected = greedy.selected_indices
         covering = greedy.covering_indices.copy()
         covering[selected] = greedy.selection_covering_indices
-        covering_ids = np.where(covering >= 0, vector_ids[covering], state.covering_ids[vector_ids])
+        covering_ids = np.where(covering >= 0, vector_ids[covering], candidates.covering_ids)
         self._insert_prefix(
-            vector_ids[selected], covering_ids[selected], greedy.selection_distances
+            Assignments(vector_ids[selected], covering_ids[selected], greedy.selection_distances)
         )
         # Where the covering row is in the bank, it is the nearest: the bank is a subset of the
         # rows that the selection compared with.
-        is_exact = state.statuses[vector_ids] == COVERED
-        is_exact &= bank.find_members(covering_ids)
+        is_exact = bank.members.find_slots(covering_ids) >= 0
         is_exact[selected] = False
-        bank.record_exact_distances(
-            vector_ids[is_exact], covering_ids[is_exact], greedy.distances[is_exact]
-        )
+        bank.record_exact(Assignments(vector_ids, covering_ids, greedy.distances).select(is_exact))
 
-    def _insert_prefix(
-        self, vector_ids: VectorIds, covering_ids: VectorIds, distances: Distances
-    ) -> None:
+    def _insert_prefix(self, sequence: Assignments) -> None:
         """Insert a farthest-first sequence into the free rows, then while a swap improves."""
         self.round_count += 1
-        free_count = self._capacity - self._bank.member_count
-        evicted_ids = self._choose_evictions(distances[free_count:])
-        inserted = slice(free_count + len(evicted_ids))
-        self._bank.insert_members(vector_ids[inserted], covering_ids[inserted], distances[inserted])
-        if len(evicted_ids):
-            self._bank.remove_vectors(evicted_ids, COVERED)
+        evicted_ids = self._choose_evictions(sequence.distances[self._free_count :])
+        inserted = sequence.select(slice(self._free_count + len(evicted_ids)))
+        self._bank.swap_members(inserted, evicted_ids)
 
     def _choose_evictions(self, insertion_distances: Distances) -> VectorIds:
         """Return one endpoint of a close pair for each leading insertion that is farther apart."""
-        bank, state = self._bank, self._bank.state
+        bank = self._bank
         if len(insertion_distances) == 0:
             return np.empty(0, np.int64)
-        member_ids = _find_closest_members(bank, 2 * len(insertion_distances))
-        member_ids = member_ids[state.covering_ids[member_ids] >= 0]
-        evicted_ids, kept_ids = _order_endpoints(state, member_ids, state.covering_ids[member_ids])
+        slots = find_closest_members(bank, 2 * len(insertion_distances))
+        pairs = bank.members.columns.select(slots)
+        evicted_ids, kept_ids = _order_endpoints(bank, pairs.vector_ids, pairs.neighbor_ids)
         evicted: dict[int, None] = {}
         for evicted_id, kept_id, distance in zip(
-            evicted_ids.tolist(),
-            kept_ids.tolist(),
-            state.distances[member_ids].tolist(),
-            strict=True,
+            evicted_ids.tolist(), kept_ids.tolist(), pairs.distances.tolist(), strict=True
         ):
             if not insertion_distances[len(evicted)] > self._slack * distance:
                 break
@@ -200,53 +257,20 @@ class _Repair:
 
 
 def _order_endpoints(
-    state: CoverageState, first_ids: VectorIds, second_ids: VectorIds
+    bank: WorkingBank, first_ids: VectorIds, second_ids: VectorIds
 ) -> tuple[VectorIds, VectorIds]:
     """Return the endpoint to evict and the endpoint to keep: the one that covers more vectors."""
-    covering_ids = state.covering_ids[(state.statuses == COVERED) & (state.covering_ids >= 0)]
-    covered_counts = np.bincount(covering_ids, minlength=state.vector_count)
-    keeps_first = covered_counts[first_ids] > covered_counts[second_ids]
-    return np.where(keeps_first, second_ids, first_ids), np.where(
-        keeps_first, first_ids, second_ids
-    )
+    first_counts, second_counts = np.split(bank.count_covered(np.append(first_ids, second_ids)), 2)
+    keeps_first = first_counts > second_counts
+    evicted_ids = np.where(keeps_first, second_ids, first_ids)
+    return evicted_ids, np.where(keeps_first, first_ids, second_ids)
 
 
-def _find_closest_members(bank: WorkingBank, count: int) -> VectorIds:
-    """Return up to `count` members with the least distances, ascending, each in a current pair.
-
-    The first result attains the separation.
-    """
-    distances = bank.state.distances
-    member_ids = bank.state.get_member_ids()
-    window_size = max(count, FIRST_RESCORE_COUNT)
-    while True:
-        window = member_ids[find_largest(-distances[member_ids], window_size)]
-        window = window[np.argsort(distances[window], kind="stable")]
-        is_stale = bank.find_missing_covers(window)
-        if not is_stale[:count].any():
-            return window[:count]
-        bank.rescore_members(np.sort(window[is_stale]))
-        window_size *= 2
-
-
-def _compute_separation(bank: WorkingBank) -> float:
-    """Return the exact least distance between two members; infinity with fewer than 2."""
-    closest = _find_closest_members(bank, 1)
-    return float(bank.state.distances[closest].min(initial=np.inf))
-
-
-def _compute_radius(bank: WorkingBank) -> float:
-    """Return the exact coverage radius, rescoring the largest upper bounds until one is tight."""
-    distances = bank.state.distances
-    candidates = np.flatnonzero(bank.state.statuses == COVERED)
-    radius = distances[candidates[~bank.find_stale(candidates)]].max(initial=0.0)
-    rescore_count = FIRST_RESCORE_COUNT
-    while len(candidates := candidates[distances[candidates] > radius]):
-        farthest = candidates[find_largest(distances[candidates], rescore_count)]
-        bank.rescore_covered(farthest)
-        radius = max(radius, distances[farthest].max())
-        rescore_count *= 4
-    return float(radius)
+def _hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:
+    """Return equal hashes for rows at distance 0. Adding 0.0 turns -0.0 into 0.0."""
+    weights = np.random.default_rng(0).integers(1 << 63, size=vectors.shape[1], dtype=np.uint64)
+    hashes: NDArray[np.uint64] = np.einsum("ij,j->i", (vectors + 0.0).view(np.uint32), weights)
+    return hashes
 
 
 def _check_arguments(
@@ -257,7 +281,7 @@ def _check_arguments(
     capacity: int,
     epsilon: float,
 ) -> None:
-    member_count = len(state.get_member_ids())
+    member_count = int(np.count_nonzero(state.members.vector_ids >= 0))
     if capacity < max(1, member_count):
         raise InvalidInputError(
             f"capacity={capacity}; expected at least 1 and at least the {member_count} bank rows"
@@ -285,20 +309,4 @@ def _check_proposal(proposal: Summary, first_new_id: int, new_distances: Distanc
         raise RefbankError(
             f"proposal does not match new_distances, which start at vector ID {first_new_id}; "
             "expected a summary of the new vectors against the same bank"
-        )
-
-
-def _check_covering_rows(bank: WorkingBank) -> None:
-    """Raise unless each COVERED vector records a bank row, or the bank is empty."""
-    state = bank.state
-    if bank.member_count:
-        is_valid = bank.find_members(state.covering_ids) & np.isfinite(state.distances)
-    else:
-        is_valid = (state.covering_ids == -1) & (state.distances == np.inf)
-    invalid_ids = np.flatnonzero(~is_valid & (state.statuses == COVERED))
-    if len(invalid_ids):
-        first = invalid_ids[0]
-        raise RefbankError(
-            f"{len(invalid_ids)} vectors have no covering row in the bank; vector {first} records "
-            f"covering_id={state.covering_ids[first]} at distance={state.distances[first]}"
         )

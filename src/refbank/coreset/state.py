@@ -1,93 +1,115 @@
-"""The recomputable per-vector state from which a certificate is derived: 17 bytes a vector."""
+"""The recomputable state from which a certificate is derived. Its memory follows the capacity."""
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.coreset.arrays import ArrayRecord
-from refbank.errors import InvalidInputError
 from refbank.vectors import Distances, VectorIds
 
-COVERED, MEMBER, RETRACTED = 0, 1, 2
+Indices = NDArray[np.int64]
 
 
-@dataclass(frozen=True, eq=False)
-class CoverageChanges(ArrayRecord):
-    """The entries in which one `CoverageState` differs from an earlier one."""
-
-    vector_counts: NDArray[np.int64]  # (earlier state, later state)
-    vector_ids: VectorIds
-    statuses: NDArray[np.uint8]
-    covering_ids: VectorIds
-    distances: Distances
+def find_positions(sorted_ids: VectorIds, ids: VectorIds) -> Indices:
+    """Return the position of each of `ids` in the ascending `sorted_ids`; -1 if it is absent."""
+    if len(sorted_ids) == 0:
+        return np.full(len(ids), -1)
+    positions = np.searchsorted(sorted_ids[:-1], ids)
+    return np.where(sorted_ids[positions] == ids, positions, -1)
 
 
-@dataclass(frozen=True, eq=False)
-class CoverageState(ArrayRecord):
-    """One entry per vector ID. `distances[i]` is the distance from i to `covering_ids[i]`.
+class Assignments(NamedTuple):
+    """Vectors outside the bank, each with a covering bank row and the distance to that row.
 
-    COVERED: the covering row is a member, so the distance is an upper bound on that to the bank.
-    MEMBER: any two members are at least the smaller of their two `distances` apart. The covering
-    row was a member when it was recorded; it is -1, with an infinite distance, if there was none.
-    RETRACTED: the other two fields are -1 and 0.
+    The distance is an upper bound on that to the bank. (-1, inf) means no covering row.
     """
 
-    statuses: NDArray[np.uint8]
+    vector_ids: VectorIds
     covering_ids: VectorIds
     distances: Distances
 
     @classmethod
-    def create_empty(cls) -> CoverageState:
-        return cls(np.empty(0, np.uint8), np.empty(0, np.int64), np.empty(0))
+    def create_uncovered(cls, vector_ids: VectorIds) -> Assignments:
+        return cls(vector_ids, np.full(len(vector_ids), -1), np.full(len(vector_ids), np.inf))
 
-    @property
-    def vector_count(self) -> int:
-        return len(self.statuses)
+    @classmethod
+    def concatenate(cls, parts: Sequence[Assignments]) -> Assignments:
+        empty = cls.create_uncovered(np.empty(0, np.int64))
+        return cls(*map(np.concatenate, zip(empty, *parts, strict=True)))
+
+    def select(self, selection: NDArray[Any] | slice) -> Assignments:
+        return Assignments._make(column[selection] for column in self)
+
+
+class Members(NamedTuple):
+    """One slot per bank row, in no particular order.
+
+    Any two members are at least the smaller of their two `distances` apart. The neighbor is at that
+    distance, and was a member when it was recorded; (-1, inf) means that there was none.
+    """
+
+    vector_ids: VectorIds  # -1 in a free slot
+    neighbor_ids: VectorIds
+    distances: Distances
+    # The member's cell: the assignments to it in the runs from number `first_run_numbers` on.
+    first_run_numbers: NDArray[np.int64]
+    cell_sizes: NDArray[np.int64]
+    cell_radii: Distances  # the largest distance in the cell
+
+    @classmethod
+    def create_free(cls, slot_count: int) -> Members:
+        return cls._make(np.full(slot_count, value) for value in (-1, -1, np.inf, 0, 0, 0.0))
+
+    def select(self, slots: Indices) -> Members:
+        return Members._make(column[slots] for column in self)
+
+
+class RunReader(Protocol):
+    def read_assignments(self, covering_ids: VectorIds | None) -> Assignments:
+        """Return the run's assignments to the ascending `covering_ids`; all of them for None."""
+
+
+# Stores non-empty assignments, sorted by covering ID, as an immutable run.
+RunWriter = Callable[[Assignments], RunReader]
+
+
+@dataclass(frozen=True, eq=False)
+class MemoryRun:
+    assignments: Assignments
+
+    def read_assignments(self, covering_ids: VectorIds | None) -> Assignments:
+        if covering_ids is None:
+            return self.assignments
+        positions = find_positions(covering_ids, self.assignments.covering_ids)
+        return self.assignments.select(positions >= 0)
+
+
+class Run(NamedTuple):
+    number: int
+    live_count: int  # of the assignments that belong to a cell
+    reader: RunReader
+
+
+@dataclass(frozen=True, eq=False)
+class CoverageState:
+    """Each vector that is not retracted is a member, is resident, or is in one member's cell."""
+
+    vector_count: int
+    members: Members
+    resident: Assignments  # those with the largest distances, by ascending vector ID
+    runs: tuple[Run, ...]
+    next_run_number: int
+    retracted_ranges: NDArray[np.int64]  # rows (start, stop); cells may still hold these IDs
+
+    @classmethod
+    def create_empty(cls) -> CoverageState:
+        no_ranges = np.empty((0, 2), np.int64)
+        return cls(0, Members.create_free(0), Assignments.concatenate([]), (), 0, no_ranges)
 
     def get_member_ids(self) -> VectorIds:
         """Return the ascending IDs of the bank rows."""
-        return np.flatnonzero(self.statuses == MEMBER)
-
-    def append_vectors(self, covering_ids: VectorIds, distances: Distances) -> CoverageState:
-        """Return a writable copy that ends with one more COVERED entry per distance."""
-        return CoverageState(
-            np.concatenate([self.statuses, np.full(len(distances), COVERED, np.uint8)]),
-            np.concatenate([self.covering_ids, covering_ids]),
-            np.concatenate([self.distances, distances]),
-        )
-
-    def compute_changes(self, earlier: CoverageState) -> CoverageChanges:
-        """Return the changes that turn `earlier` into this state."""
-        common = slice(earlier.vector_count)
-        is_changed = np.ones(self.vector_count, np.bool_)
-        is_changed[common] = (
-            (self.statuses[common] != earlier.statuses)
-            | (self.covering_ids[common] != earlier.covering_ids)
-            | (self.distances[common] != earlier.distances)
-        )
-        ids = np.flatnonzero(is_changed)
-        counts = np.array([earlier.vector_count, self.vector_count], np.int64)
-        return CoverageChanges(
-            counts, ids, self.statuses[ids], self.covering_ids[ids], self.distances[ids]
-        )
-
-    def apply_changes(self, *change_sets: CoverageChanges) -> CoverageState:
-        """Return the state after consecutive `change_sets`, oldest first."""
-        vector_count = self.vector_count
-        for changes in change_sets:
-            if changes.vector_counts[0] != vector_count:
-                raise InvalidInputError(
-                    f"the change set applies to vector_count={changes.vector_counts[0]}; "
-                    f"the state has vector_count={vector_count}"
-                )
-            vector_count = int(changes.vector_counts[1])
-        added_count = vector_count - self.vector_count
-        state = self.append_vectors(np.full(added_count, -1), np.full(added_count, np.inf))
-        for changes in change_sets:
-            state.statuses[changes.vector_ids] = changes.statuses
-            state.covering_ids[changes.vector_ids] = changes.covering_ids
-            state.distances[changes.vector_ids] = changes.distances
-        return state
+        return np.sort(self.members.vector_ids[self.members.vector_ids >= 0])

@@ -1,189 +1,207 @@
-"""A bank under repair: its coverage state and the search indexes over its rows."""
+"""A bank under repair: its rows, its indexes, and the assignments that are in memory."""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.coreset.sources import VectorSource, read_all_vectors, read_batches
-from refbank.coreset.state import COVERED, MEMBER, RETRACTED, CoverageState
+from refbank.coreset import cells
+from refbank.coreset.bank_indexes import BankIndexes
+from refbank.coreset.greedy import find_largest
+from refbank.coreset.members import MemberTable
+from refbank.coreset.sources import VectorSource
+from refbank.coreset.state import (
+    Assignments,
+    CoverageState,
+    Indices,
+    Members,
+    RunWriter,
+    find_positions,
+)
 from refbank.errors import RefbankError
-from refbank.search import ExactIndex, search_indexes
-from refbank.vectors import Distances, VectorIds, Vectors
+from refbank.search import ExactIndex
+from refbank.vectors import VectorIds
 
 NEVER_SCORED = -1
-SEGMENT_SIZE_RATIO = 4  # an added segment absorbs its successors until it is this much larger
-
-
-@dataclass
-class _Segment:
-    """Some of the bank rows. The index is built and updated only when a search needs it."""
-
-    member_ids: VectorIds  # ascending
-    epoch: int  # of the latest insertion among the rows; 0 for rows of the initial bank
-    index: ExactIndex | None
-    removed_ids: VectorIds  # rows that `index` still holds
+# These stay resident between versions, so that an unchanged radius needs no cell.
+RETAINED_RESIDENT_COUNT = 64
 
 
 class WorkingBank:
-    """Mutates `state`. Each batch of insertions starts a new epoch.
+    """A resident vector that was exact at some epoch is rescored only against later rows.
 
-    A COVERED vector whose distance was exact at some epoch is rescored only against the segments
-    of later epochs.
+    Positions in `resident` are valid until vectors enter or leave it.
     """
 
     def __init__(
         self,
         state: CoverageState,
-        first_new_id: int,
         indexes: Sequence[ExactIndex],
         source: VectorSource,
+        write_run: RunWriter,
         thread_count: int,
     ) -> None:
-        self.state, self.source, self.thread_count = state, source, thread_count
-        self.rescored_count = 0
-        self._epoch = 0
-        self._scored_epochs = np.full(state.vector_count, NEVER_SCORED, np.int32)
-        self._scored_epochs[first_new_id:] = 0
-        self._segments = [
-            _Segment(np.sort(index.get_row_ids()), 0, index, np.empty(0, np.int64))
-            for index in indexes
-        ]
-        indexed_ids, member_ids = np.sort(self.get_member_ids()), state.get_member_ids()
-        if not np.array_equal(indexed_ids, member_ids):
+        self.source, self.thread_count = source, thread_count
+        self.members = MemberTable(state.members)
+        self.indexes = BankIndexes(indexes, source, thread_count)
+        self.resident = Assignments.concatenate([state.resident])
+        self._scored_epochs = np.full(len(self.resident.vector_ids), NEVER_SCORED, np.int32)
+        self._cells = cells.CellStore(state, self.members, write_run)
+        self._retracted_ranges = state.retracted_ranges
+        self._removed_rows: list[Members] = []  # whose cells `load_orphans` has yet to take
+
+    def save_state(self, vector_count: int) -> CoverageState:
+        self._spill_resident(RETAINED_RESIDENT_COUNT)
+        self._cells.compact_runs()
+        self._cells.check_sizes()
+        return CoverageState(
+            vector_count,
+            self.members.columns,
+            self.resident,
+            tuple(self._cells.runs.values()),
+            self._cells.next_run_number,
+            self._retracted_ranges,
+        )
+
+    def check_covering_rows(self) -> None:
+        """Raise unless each vector outside the bank records a bank row, or the bank is empty."""
+        self._cells.check_sizes()
+        vector_ids, covering_ids, distances = self.resident
+        if self.members.count:
+            is_valid = (self.members.find_slots(covering_ids) >= 0) & np.isfinite(distances)
+        else:
+            is_valid = (covering_ids == -1) & (distances == np.inf)
+        if len(invalid := np.flatnonzero(~is_valid)):
+            first = invalid[0]
             raise RefbankError(
-                f"bank_indexes hold {len(indexed_ids)} rows, which are not the "
-                f"{len(member_ids)} members of the coverage state"
+                f"{len(invalid)} vectors have no covering row in the bank; vector "
+                f"{vector_ids[first]} records covering_id={covering_ids[first]} at "
+                f"distance={distances[first]}"
             )
 
-    @property
-    def member_count(self) -> int:
-        return sum(len(segment.member_ids) for segment in self._segments)
+    # Resident assignments
 
-    def get_member_ids(self) -> VectorIds:
-        """Return the IDs of the bank rows, in no particular order."""
-        return np.concatenate(
-            [np.empty(0, np.int64), *(segment.member_ids for segment in self._segments)]
-        )
+    def find_stale(self, positions: Indices) -> NDArray[np.bool_]:
+        """Return which resident vectors may be nearer to the bank than recorded."""
+        return self._scored_epochs[positions] < self.indexes.epoch
 
-    def find_stale(self, vector_ids: VectorIds) -> NDArray[np.bool_]:
-        """Return which of the COVERED `vector_ids` may be nearer to the bank than recorded."""
-        return self._scored_epochs[vector_ids] < self._epoch
+    def add_resident(self, assignments: Assignments, scored_epoch: int = NEVER_SCORED) -> None:
+        epochs = np.full(len(assignments.vector_ids), scored_epoch, np.int32)
+        self.resident = Assignments.concatenate([self.resident, assignments])
+        self._scored_epochs = np.append(self._scored_epochs, epochs)
+        self._select_resident(np.argsort(self.resident.vector_ids, kind="stable"))
 
-    def find_members(self, vector_ids: VectorIds) -> NDArray[np.bool_]:
-        """Return which of `vector_ids`, which may be out of range, are bank rows."""
-        is_member: NDArray[np.bool_] = self.state.statuses.take(vector_ids, mode="clip") == MEMBER
-        return is_member & (vector_ids >= 0) & (vector_ids < self.state.vector_count)
+    def record_exact(self, assignments: Assignments) -> None:
+        """Record the nearest bank rows of resident vectors."""
+        positions = find_positions(self.resident.vector_ids, assignments.vector_ids)
+        self.resident.covering_ids[positions] = assignments.covering_ids
+        self.resident.distances[positions] = assignments.distances
+        self._scored_epochs[positions] = self.indexes.epoch
 
-    def find_missing_covers(self, vector_ids: VectorIds | slice) -> NDArray[np.bool_]:
-        """Return which of `vector_ids` record a covering row that has left the bank."""
-        covering_ids = self.state.covering_ids[vector_ids]
-        return ~self.find_members(covering_ids) & (covering_ids >= 0)
+    def rescore_resident(self, positions: Indices) -> None:
+        """Make the distances at the ascending `positions` exact."""
+        positions = positions[self.find_stale(positions)]
+        epochs = self._scored_epochs[positions]
+        for epoch in np.unique(epochs).tolist():
+            assignments = self.resident.select(positions[epochs == epoch])
+            self.indexes.improve_assignments(assignments, epoch)
+            self.record_exact(assignments)
 
-    def record_exact_distances(
-        self, vector_ids: VectorIds, covering_ids: VectorIds, distances: Distances
-    ) -> None:
-        self.state.covering_ids[vector_ids] = covering_ids
-        self.state.distances[vector_ids] = distances
-        self._scored_epochs[vector_ids] = self._epoch
+    def count_covered(self, member_ids: VectorIds) -> NDArray[np.int64]:
+        """Return the number of vectors that are assigned to each of `member_ids`."""
+        counts = self.members.columns.cell_sizes.copy()
+        slots = self.members.find_slots(self.resident.covering_ids)
+        np.add.at(counts, slots[slots >= 0], 1)
+        return counts[self.members.find_slots(member_ids)]
 
-    def insert_members(
-        self, vector_ids: VectorIds, covering_ids: VectorIds, distances: Distances
-    ) -> None:
-        """Insert vectors with their distances to the bank and to the vectors before them."""
-        self._epoch += 1
-        self.state.statuses[vector_ids] = MEMBER
-        self.record_exact_distances(vector_ids, covering_ids, distances)
-        while self._segments:
-            last = self._segments[-1]
-            if last.epoch == 0 or len(last.member_ids) > SEGMENT_SIZE_RATIO * len(vector_ids):
-                break
-            vector_ids = np.concatenate([self._segments.pop().member_ids, vector_ids])
-        self._segments.append(
-            _Segment(np.sort(vector_ids), self._epoch, None, np.empty(0, np.int64))
-        )
+    def _select_resident(self, selection: Indices | NDArray[np.bool_]) -> None:
+        self.resident = self.resident.select(selection)
+        self._scored_epochs = self._scored_epochs[selection]
 
-    def insert_distinct(self, vector_ids: VectorIds) -> None:
-        """Insert the first of each group of equal hashes among the ascending `vector_ids`.
+    def _spill_resident(self, kept_count: int) -> None:
+        """Move all but the `kept_count` farthest resident vectors to their cells."""
+        self.rescore_resident(np.flatnonzero(self.resident.covering_ids < 0))
+        is_kept = find_largest(self.resident.distances, kept_count)
+        self._cells.store_assignments(self.resident.select(~is_kept))
+        self._select_resident(is_kept)
 
-        Their distances must be exact and positive. The others stay COVERED, so a hash collision
-        only postpones an insertion.
-        """
-        batches = read_batches(self.source, vector_ids)
-        hashes = np.concatenate([_hash_vectors(vectors) for _, vectors in batches])
-        ids = vector_ids[np.sort(np.unique(hashes, return_index=True)[1])]
-        self.insert_members(ids, self.state.covering_ids[ids], self.state.distances[ids])
-        self._search_segments(ids, self._segments[-1:], excludes_self=True)
+    # Cells
 
-    def remove_vectors(self, vector_ids: VectorIds, status: int) -> None:
-        """Give `vector_ids` a new `status`, and reset every distance that depended on them."""
-        state = self.state
-        state.statuses[vector_ids] = status
-        state.covering_ids[vector_ids] = -1
-        state.distances[vector_ids] = 0.0 if status == RETRACTED else np.inf
-        self._scored_epochs[vector_ids] = NEVER_SCORED
-        for segment in self._segments:
-            is_removed = state.statuses[segment.member_ids] != MEMBER
-            segment.removed_ids = np.append(segment.removed_ids, segment.member_ids[is_removed])
-            segment.member_ids = segment.member_ids[~is_removed]
-        orphans = np.flatnonzero(self.find_missing_covers(slice(None)))
-        orphans = orphans[state.statuses[orphans] == COVERED]
-        state.covering_ids[orphans], state.distances[orphans] = -1, np.inf
-        self._scored_epochs[orphans] = NEVER_SCORED
+    def compute_cell_radius(self) -> float:
+        """Return the largest recorded distance among the vectors that are not resident."""
+        return float(self.members.columns.cell_radii.max(initial=0.0))
 
-    def rescore_covered(self, vector_ids: VectorIds) -> None:
-        """Make the distances of the ascending COVERED `vector_ids` exact."""
-        vector_ids = vector_ids[self.find_stale(vector_ids)]
-        # Segments are ordered by epoch, so each vector needs a suffix of them.
-        segment_epochs = [segment.epoch for segment in self._segments]
-        starts = np.searchsorted(segment_epochs, self._scored_epochs[vector_ids], side="right")
-        for start in np.unique(starts):
-            self._search_segments(vector_ids[starts == start], self._segments[start:])
-        self._scored_epochs[vector_ids] = self._epoch
+    def load_assignments(self, batches: Iterable[Assignments]) -> None:
+        """Make vectors resident, unless they are retracted. Spill the nearest ones on overflow."""
+        pending: list[Assignments] = []
+        for batch in batches:
+            pending.append(batch.select(~self._find_retracted(batch.vector_ids)))
+            if sum(len(part.vector_ids) for part in (self.resident, *pending)) > cells.MAX_RUN_SIZE:
+                self.add_resident(Assignments.concatenate(pending))
+                pending.clear()
+                self._spill_resident(cells.MAX_RUN_SIZE // 4)
+        if pending:
+            self.add_resident(Assignments.concatenate(pending))
 
-    def rescore_members(self, vector_ids: VectorIds) -> None:
-        """Record the nearest other member of each of the ascending member `vector_ids`."""
-        self.state.covering_ids[vector_ids], self.state.distances[vector_ids] = -1, np.inf
-        self._search_segments(vector_ids, self._segments, excludes_self=True)
+    def load_orphans(self) -> None:
+        """Load the cells of the rows that have left the bank. Call it before any other load."""
+        if self._removed_rows:
+            rows = Members._make(map(np.concatenate, zip(*self._removed_rows, strict=True)))
+            self._removed_rows.clear()
+            batches = self._cells.take_cells(rows)
+            self.load_assignments(Assignments.create_uncovered(b.vector_ids) for b in batches)
 
-    def _search_segments(
-        self, vector_ids: VectorIds, segments: list[_Segment], *, excludes_self: bool = False
-    ) -> None:
-        for batch, vectors in read_batches(self.source, vector_ids):
-            ids = vector_ids[batch]
-            bounds = self.state.distances[ids]
-            distances, nearest_ids = search_indexes(
-                [self._prepare_index(segment) for segment in segments if len(segment.member_ids)],
-                vectors,
-                upper_bounds=bounds,
-                excluded_row_ids=ids if excludes_self else None,
-                thread_count=self.thread_count,
-            )
-            is_nearer = distances < bounds
-            self.state.distances[ids[is_nearer]] = distances[is_nearer]
-            self.state.covering_ids[ids[is_nearer]] = nearest_ids[is_nearer]
-        self.rescored_count += len(vector_ids)
+    def load_widest_cells(self, cell_count: int, threshold: float) -> None:
+        """Load up to `cell_count` cells with the largest radii. One must exceed `threshold`."""
+        columns = self.members.columns
+        slots = np.flatnonzero(columns.cell_radii > threshold)
+        slots = slots[find_largest(columns.cell_radii[slots], cell_count)]
+        slots = slots[np.argsort(-columns.cell_radii[slots], kind="stable")]
+        sizes = columns.cell_sizes[slots]
+        slots = slots[np.cumsum(sizes) - sizes < cells.MAX_RUN_SIZE]
+        self.load_assignments(self._cells.take_cells(self._cells.detach_cells(slots)))
 
-    def _prepare_index(self, segment: _Segment) -> ExactIndex:
-        no_ids = np.empty(0, np.int64)
-        if segment.index is None:
-            segment.index = ExactIndex.build(
-                read_all_vectors(self.source, segment.member_ids),
-                row_ids=segment.member_ids,
-                thread_count=self.thread_count,
-            )
-        elif len(segment.removed_ids):
-            no_vectors = np.empty((0, segment.index.dimension), np.float32)
-            segment.index = segment.index.update(no_vectors, no_ids, segment.removed_ids)
-        segment.removed_ids = no_ids
-        return segment.index
+    def _find_retracted(self, vector_ids: VectorIds) -> NDArray[np.bool_]:
+        starts, stops = np.sort(self._retracted_ranges[:, 0]), np.sort(self._retracted_ranges[:, 1])
+        return np.searchsorted(starts, vector_ids + 1) > np.searchsorted(stops, vector_ids + 1)
 
+    # Bank rows
 
-def _hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:
-    """Return equal hashes for rows at distance 0. Adding 0.0 turns -0.0 into 0.0."""
-    weights = np.random.default_rng(0).integers(1 << 63, size=vectors.shape[1], dtype=np.uint64)
-    hashes: NDArray[np.uint64] = np.einsum("ij,j->i", (vectors + 0.0).view(np.uint32), weights)
-    return hashes
+    def retract_vectors(self, vector_ids: VectorIds) -> None:
+        """Remove the non-empty `vector_ids` from the bank and from the input."""
+        breaks = np.flatnonzero(np.diff(vector_ids) != 1)
+        starts, stops = vector_ids[np.append(0, breaks + 1)], vector_ids[np.append(breaks, -1)] + 1
+        self._retracted_ranges = np.vstack([self._retracted_ranges, np.c_[starts, stops]])
+        self._select_resident(~self._find_retracted(self.resident.vector_ids))
+        self._remove_members(np.flatnonzero(self._find_retracted(self.members.columns.vector_ids)))
+
+    def swap_members(self, inserted: Assignments, evicted_ids: VectorIds) -> None:
+        """Insert resident vectors, given their distances to the bank and to those before them."""
+        is_kept = np.ones(len(self.resident.vector_ids), np.bool_)
+        is_kept[find_positions(self.resident.vector_ids, np.sort(inserted.vector_ids))] = False
+        self._select_resident(is_kept)
+        if len(evicted_ids):
+            self._remove_members(self.members.find_slots(evicted_ids))
+            self.add_resident(Assignments.create_uncovered(evicted_ids))
+        rows = Members._make((*inserted, *Members.create_free(len(inserted.vector_ids))[3:]))
+        rows.first_run_numbers[:] = self._cells.next_run_number
+        self.members.insert_rows(rows)
+        self.indexes.insert_rows(inserted.vector_ids)
+
+    def rescore_members(self, slots: Indices, after_epoch: int = NEVER_SCORED) -> None:
+        """Give each member in `slots` any nearer neighbor among the rows of later epochs."""
+        columns = self.members.columns
+        slots = slots[np.argsort(columns.vector_ids[slots])]
+        pairs = Assignments._make(column[slots] for column in columns[:3])
+        self.indexes.improve_assignments(pairs, after_epoch, excludes_self=True)
+        columns.neighbor_ids[slots], columns.distances[slots] = pairs.covering_ids, pairs.distances
+
+    def _remove_members(self, slots: Indices) -> None:
+        rows = self.members.remove_rows(slots)
+        self._removed_rows.append(rows)
+        self.indexes.remove_rows(rows.vector_ids)
+        is_orphan = find_positions(np.sort(rows.vector_ids), self.resident.covering_ids) >= 0
+        self.resident.covering_ids[is_orphan], self.resident.distances[is_orphan] = -1, np.inf
+        self._scored_epochs[is_orphan] = NEVER_SCORED

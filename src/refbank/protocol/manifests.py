@@ -56,7 +56,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Blobs that are recomputable, and kept only for retained versions.
     router: str
     shards: tuple[ShardLayout, ...]
-    checkpoint: tuple[str, ...]  # coverage state: a snapshot, then change sets
+    checkpoint: tuple[str, ...]  # coverage state: assignment runs, then change sets
     router_row_count: int = 0  # rows of the bank that the router was trained on
     router_change_count: int = 0  # rows added or removed since then
 

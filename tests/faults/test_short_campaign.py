@@ -83,8 +83,24 @@ class TestPartitions:
         assert_promises_hold_in_sandbox(tmp_path, 4, fault_names)
 
 
+class TestConnectionRegressions:
+    """Each of these faults once stopped publishing or scoring; see journal/faults-findings.md."""
+
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["block_merger_connections", "block_replica_connections", "reboot_silently"]
+        assert_promises_hold_in_sandbox(tmp_path, 6, fault_names)
+
+
 @pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")
 class TestFailingDisks:
     def test_promises_hold(self, tmp_path):
         fault_names = ["cut_all_power", "fill_minority_disks", "fill_all_disks"]
         assert_promises_hold_in_sandbox(tmp_path, 5, fault_names)
+
+
+@pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")
+class TestDiskRegressions:
+    """Each of these faults once stopped publishing or scoring; see journal/faults-findings.md."""
+
+    def test_promises_hold(self, tmp_path):
+        assert_promises_hold_in_sandbox(tmp_path, 7, ["fill_replica_disks", "block_replica_disks"])

@@ -27,6 +27,7 @@ from refbank.search.compiler import INSTRUCTION_SET
 from refbank.search.workspace import collect_counters
 
 SHARD_COUNT = 4
+ROUTER_SAMPLE_ROWS = 2**19
 
 
 def compare_layouts(rows, parts, layouts):
@@ -53,7 +54,9 @@ def compare_layouts(rows, parts, layouts):
 
 
 def build_shards(rows):
-    shards = train_router(rows[::32].copy(), SHARD_COUNT, 1).assign_shards(rows)
+    shards = train_router(
+        rows[:: -(-len(rows) // ROUTER_SAMPLE_ROWS)].copy(), SHARD_COUNT, 1
+    ).assign_shards(rows)
     members = [np.flatnonzero(shards == shard) for shard in range(SHARD_COUNT)]
     return [ExactIndex.build(rows[row_ids], row_ids=row_ids) for row_ids in members]
 

@@ -76,7 +76,9 @@ def get_box_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
 
 @compile_inline
 def _get_scan_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
-    return np.float32(min(slot.box_limit, get_box_limit(workspace, slot)))
+    """Return the lower of the pass's limit and the query's; `min` would drop a NaN bound."""
+    limit: np.float32 = get_box_limit(workspace, slot)
+    return np.float32(slot.box_limit) if slot.box_limit < limit else limit
 
 
 @compile_function

@@ -16,13 +16,11 @@ from refbank.search.boxes import (
 )
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.compiler import compile_entry_point, compile_function, compile_inline
-from refbank.search.encoding import NIBBLE_MIDPOINT
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     CODE_OFFSET,
     LEAF_ROWS,
     PANEL_AXES,
-    ROW_CODE_LIMIT,
 )
 from refbank.search.planes import bound_groups
 from refbank.search.products import QUERY_CODE_LIMIT
@@ -38,7 +36,7 @@ from refbank.search.projection import (
     project_rows,
     quantize_values,
 )
-from refbank.search.refinement import update_bound, update_slot
+from refbank.search.refinement import update_bound
 from refbank.search.simd import (
     compare_at_most,
     find_first_bit,
@@ -86,17 +84,11 @@ def _add_slot(
     slot.factor, slot.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
     slot.term = compute_score_term(squared_norm, row.residual_low, row.residual_high)
     slot.residual_factor, slot.error = -2 * row.residual_high, (error + row.error) * ROUND_UP
-    update_slot(slot, workspace.queries[slot.query].bound)
+    slot.reach = workspace.queries[slot.query].bound + slot.error
     if cell.prefix_bytes:
         tail_sum, tail_norm = measure_tail(codes, rank, scale, row.residual_high)
         slot.head_bias, slot.tail_factor = -CODE_OFFSET * int(code_sum - tail_sum), -2 * tail_norm
-    if cell.basis_start >= 0:
-        offsets = projection.offsets + tile_row * width
-        scale = find_largest_magnitude(offsets, width) / np.float32(ROW_CODE_LIMIT)
-        codes = workspace.slot_offsets + slot_index * width
-        code_sum, _, error = quantize_values(offsets, width, scale, codes)
-        slot.nibble_factor, slot.nibble_bias = -2 * scale, -NIBBLE_MIDPOINT * code_sum
-        slot.nibble_error = 2 * (error + slot.error) * ROUND_UP
+    slot.has_offset_codes = False
     return True
 
 

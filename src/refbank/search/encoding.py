@@ -14,6 +14,7 @@ from refbank.search.layout import (
     CODE_OFFSET,
     LEAF_HEADER_BYTES,
     LEAF_ROWS,
+    NIBBLE_MIDPOINT,
     PANEL_AXES,
     PARTITION,
     ROW_CODE_LIMIT,
@@ -59,7 +60,6 @@ from refbank.search.structs import (
     view_struct,
 )
 
-NIBBLE_MIDPOINT = np.float32(7.5)
 # Bounds the float32 error of multiplying a basis of rank 256 by a vector of norm 1.
 RECONSTRUCTION_MARGIN = np.float32(2**-11)
 _SIGN_BITS = np.uint32(CODE_OFFSET * 0x01010101)

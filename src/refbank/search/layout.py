@@ -29,6 +29,7 @@ MIN_FILTERED_RANK = 64
 HEAD_AXES = 32
 CODE_OFFSET = 128  # Added to a signed row code to store it as uint8.
 ROW_CODE_LIMIT = 127
+NIBBLE_MIDPOINT = np.float32(7.5)  # Subtracted from a 4-bit residual code to decode it.
 
 PANEL_AXES = 16  # A basis is int16 [rank / 16][width / 2][16][2], and ranks are multiples of 16.
 WORD_SCALE = 32000  # The int16 value of 1.0 in a unit vector.

@@ -7,9 +7,15 @@ from numba import int64
 
 from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.distances import compute_pointer_distance
-from refbank.search.layout import LEAF_ROWS, get_leaf_block
+from refbank.search.layout import LEAF_ROWS, NIBBLE_MIDPOINT, ROW_CODE_LIMIT, get_leaf_block
 from refbank.search.products import multiply_nibbles
-from refbank.search.projection import ABSOLUTE_MARGIN, ROUND_UP
+from refbank.search.projection import (
+    ABSOLUTE_MARGIN,
+    ROUND_UP,
+    find_largest_magnitude,
+    quantize_values,
+    subtract_center,
+)
 from refbank.search.simd import find_first_bit, prefetch_bytes
 from refbank.search.structs import StructPointer, cast_pointer
 
@@ -25,12 +31,6 @@ def update_bound(search: StructPointer, query: StructPointer) -> None:
         query.bound = np.nan
     else:
         query.bound = min(query.distance, MAX_BOUND) * ROUND_UP + ABSOLUTE_MARGIN
-
-
-@compile_inline
-def update_slot(slot: StructPointer, bound: np.float32) -> None:
-    """Set the slot's thresholds for the query's current `bound`."""
-    slot.reach = bound + slot.error
 
 
 @compile_inline
@@ -82,7 +82,7 @@ def verify_candidates(search: StructPointer, segment: StructPointer, count: int)
             if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
                 query.distance, query.row_id = distance, row_id
                 update_bound(search, query)
-                update_slot(slot, query.bound)
+                slot.reach = query.bound + slot.error
 
 
 @compile_function
@@ -125,6 +125,22 @@ def collect_candidates(
 
 
 @compile_function
+def _encode_offset(
+    search: StructPointer, partition: StructPointer, cell_index: int, slot_index: int
+) -> None:
+    """Quantize the query's offset from the center. Most slots never have a candidate to need it."""
+    workspace, dimension, width = search.workspace, partition.dimension, partition.width
+    slot, offsets = workspace.slots[slot_index], workspace.projection.offsets
+    center = partition.centers + cell_index * width
+    subtract_center(search.patches + slot.query * dimension, center, dimension, width, offsets)
+    scale = find_largest_magnitude(offsets, width) / np.float32(ROW_CODE_LIMIT)
+    codes = workspace.slot_offsets + slot_index * width
+    code_sum, _, error = quantize_values(offsets, width, scale, codes)
+    slot.nibble_factor, slot.nibble_bias = -2 * scale, -NIBBLE_MIDPOINT * code_sum
+    slot.nibble_error, slot.has_offset_codes = 2 * (error + slot.error) * ROUND_UP, True
+
+
+@compile_function
 def refine_candidates(
     search: StructPointer,
     partition: StructPointer,
@@ -143,6 +159,8 @@ def refine_candidates(
         for index in range(count):
             slot_index, row = candidates[index].slot, candidates[index].row
             slot, residual = slots[slot_index], residuals[row]
+            if not slot.has_offset_codes:
+                _encode_offset(search, partition, cell_index, int64(slot_index))
             offsets = slot_offsets + slot_index * 2 * half_width
             product = multiply_nibbles(nibbles + row * half_width, offsets, half_width)
             score = residual.squared_norm - slot.nibble_error * residual.residual_norm

@@ -55,6 +55,7 @@ SLOT = StructType(
     anchor=int32,  # the group with the nearest center, if the cell has planes
     query=int32,
     best_candidate=int32,
+    has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)

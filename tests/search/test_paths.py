@@ -18,15 +18,15 @@ RUN_TESTS = """
 import sys, pytest
 from refbank.search.compiler import INSTRUCTION_SET
 assert INSTRUCTION_SET == sys.argv[1], INSTRUCTION_SET
-sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", sys.argv[2]]))
+sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 """
 
 
 @pytest.mark.parametrize("instruction_set", OLDER_PATHS[INSTRUCTION_SET])
 def test_path_is_exact(instruction_set):
-    test_path = Path(__file__).with_name("test_exactness.py")
+    paths = [Path(__file__).with_name(name) for name in ("test_exactness.py", "test_index.py")]
     result = subprocess.run(
-        [sys.executable, "-c", RUN_TESTS, instruction_set, str(test_path)],
+        [sys.executable, "-c", RUN_TESTS, instruction_set, *paths],
         env=os.environ | TARGETS[instruction_set],
         capture_output=True,
         text=True,

@@ -13,11 +13,11 @@ from dataclasses import dataclass
 from numbers import Integral
 
 import numpy as np
-from numba import njit
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, search_indexes
+from refbank.search.compiler import compile_cached
 from refbank.search.threads import map_in_threads
 from refbank.vectors import Distances, Vectors, convert_to_rows
 
@@ -184,7 +184,7 @@ class _Selection:
         map_in_threads(update_batch, batches, self._thread_count)
 
 
-@njit(nogil=True, cache=True)
+@compile_cached
 def _run_plain_loop(
     subset: Vectors,
     rows: Indices,

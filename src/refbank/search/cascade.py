@@ -26,6 +26,7 @@ from refbank.search.planes import bound_groups
 from refbank.search.products import QUERY_CODE_LIMIT
 from refbank.search.projection import (
     INFINITY,
+    ROUND_DOWN,
     ROUND_UP,
     TILE_ROWS,
     ZERO,
@@ -125,7 +126,9 @@ def _search_cell(
                 continue
             for slot_index in range(slot_count):
                 slot = workspace.slots[slot_index]
-                slot.box_floor = slot.box_limit if is_last_pass and has_near_pass else -1
+                # The passes overlap, because a group's bound may round above that of its leaf.
+                is_second_pass = is_last_pass and has_near_pass
+                slot.box_floor = slot.box_limit * ROUND_DOWN if is_second_pass else -1
                 slot.box_limit = get_box_limit(workspace, slot)
                 if not is_last_pass:
                     slot.box_limit *= NEAR_LEAF_FRACTION

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,36 +13,44 @@ from numba.core.codegen import get_host_cpu_features
 
 Kernel = Callable[..., Any]
 
+# NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override the host's CPU.
+_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+
 
 def detect_instruction_set() -> str:
-    """Return the path for Numba's target, which NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override.
-
-    Numba's cache key includes the same features, so paths never share compiled code.
-    """
-    features = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
-    enabled = set(features.split(","))
+    """Return the fastest path that Numba's target supports."""
+    enabled = set(_CPU_FEATURES.split(","))
     if {"+avx512vnni", "+avx512bw"} <= enabled:
         return "avx512_vnni"
     return "avx2" if "+avx2" in enabled else "portable"
 
 
 INSTRUCTION_SET = detect_instruction_set()
-_SOURCE_DIGEST = hashlib.sha256(
+_CACHE_KEY = hashlib.sha256(
     b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    + _CPU_FEATURES.encode()
 ).hexdigest()[:12]
 # Kernels allocate nothing, so they need no reference counting.
 _OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
 
-def compile_entry_point(function: Kernel) -> Kernel:
-    """Compile `function` on its first call from Python. It releases the GIL and is cached.
+def compile_cached(function: Kernel, **options: Any) -> Kernel:
+    """Compile `function` on its first call from Python. It releases the GIL.
 
     Numba invalidates its cache only when the function's own file changes. The cache file is
-    named after `__qualname__`, so the digest of the package makes it depend on every module.
+    named after `__qualname__`, so the suffix makes it depend on this package and on the CPU.
     """
-    function.__qualname__ += f"_{_SOURCE_DIGEST}"
-    kernel: Kernel = njit(nogil=True, cache=True, **_OPTIONS)(function)
+    function.__qualname__ += f"_{_CACHE_KEY}"
+    dispatcher = njit(nogil=True, **options)(function)
+    with suppress(RuntimeError):  # No cache directory is writable, so each process compiles.
+        dispatcher.enable_caching()
+    kernel: Kernel = dispatcher
     return kernel
+
+
+def compile_entry_point(function: Kernel) -> Kernel:
+    """Compile a `function` that `Struct.run_kernel` calls."""
+    return compile_cached(function, **_OPTIONS)
 
 
 def compile_function(function: Kernel) -> Kernel:

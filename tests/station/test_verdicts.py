@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.client.station.calibration import compute_threshold_rank
+from refbank.client.station.calibration import Calibrator, compute_threshold_rank
 from refbank.client.station.remote_bank import RemoteBank
 
 
@@ -148,7 +148,24 @@ def test_a_blocked_sync_and_recalibration_do_not_block_inspection(line, station,
         released.set()
         assert len(sync.result()) == 1
     assert (verdict.outcome, verdict.version, verdict.calibration_version) == ("pass", version, 1)
-    assert verdict.threshold == calibration.threshold
+    assert 0 < verdict.threshold <= calibration.threshold
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_no_part_passes_on_the_previous_versions_threshold(line, station, monkeypatch, restarts):
+    parts = line.sample_parts(99)
+    parts[0][5] = new_mode = line.sample_patches(1, offset=3)
+    previous_threshold = station.calibrate_threshold(parts).threshold
+    monkeypatch.setattr(Calibrator, "request_version", lambda *_: None)
+    line.publish_vectors(new_mode)
+    if restarts:
+        station.close()
+        station = line.open_station()
+    with station:
+        verdict = station.inspect_part(new_mode + 0.3)
+    assert verdict.score < previous_threshold
+    assert (verdict.outcome, verdict.version, verdict.calibration_version) == ("fail", 2, 1)
+    assert verdict.threshold == pytest.approx(compute_scores(line, parts)[-1], rel=1e-6)
 
 
 def test_concurrent_inspections_never_go_back_a_version(line, station):

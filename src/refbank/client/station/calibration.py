@@ -20,10 +20,12 @@ from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
 from refbank.client.station.state_files import read_state_file, write_state_file
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.files import AtomicFile
-from refbank.vectors import convert_to_rows
+from refbank.vectors import Vectors, convert_to_rows
 
 _FIRST_ROUND_PATCH_COUNT = 200
 _RETRY_DELAY_SECONDS = 2.0
+_SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
+_SAMPLE_PATCHES_PER_PART = 4
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +46,32 @@ class _PartsFile(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     dimension: int
     patch_counts: list[int]
+
+
+@dataclasses.dataclass(eq=False)
+class Threshold:
+    """A calibration, and a lower bound on its threshold for any other version. Thread-safe."""
+
+    calibration: Calibration
+    sample: Vectors  # (part, patch, dimension): the farthest patches of the highest-scoring parts
+    _cached_bound: tuple[int, float] = (0, 0.0)
+
+    def compute_value(self, bank: RemoteBank, version: int) -> float:
+        """Return at most the threshold that a calibration on `version` gives.
+
+        A part's sampled patches score at most as much as all its patches, and the k-th largest
+        score of some parts is at most that of all parts.
+        """
+        calibration, (cached_version, bound) = self.calibration, self._cached_bound
+        if version == calibration.version:
+            return calibration.threshold
+        if version != cached_version:
+            distances = bank.score_live_patches(self.sample, version=version).distances
+            scores = distances.reshape(len(self.sample), -1).max(axis=1)
+            rank = compute_threshold_rank(calibration.part_count, calibration.false_reject_rate)
+            bound = float(np.sort(scores)[-rank])
+            self._cached_bound = (version, bound)
+        return bound
 
 
 def compute_threshold_rank(part_count: int, false_reject_rate: float) -> int:
@@ -98,6 +126,18 @@ class _HeldOutParts:
         self._vector_ids = np.full(shape[0], -1, np.int64)
         self._bounds_version: tuple[int, str] | None = None
 
+    def select_sample_indices(self) -> list[list[int]]:
+        """Return the farthest patches of the highest-scoring parts; a short part repeats them."""
+        bounds = np.split(self._bounds, self._starts[1:])
+        order = np.argsort(-np.maximum.reduceat(self._bounds, self._starts))
+        return [
+            np.resize(self._starts[i] + np.argsort(-bounds[i]), _SAMPLE_PATCHES_PER_PART).tolist()
+            for i in order[: self._rank + _SAMPLE_SPARE_PART_COUNT]
+        ]
+
+    def create_threshold(self, calibration: Calibration, indices: list[list[int]]) -> Threshold:
+        return Threshold(calibration, np.asarray(self._patches[np.array(indices)]))
+
     def _invalidate_bounds(self, bank: RemoteBank, version: int) -> None:
         previous = self._bounds_version
         if previous is None or previous[0] == version:
@@ -149,13 +189,13 @@ class Calibrator:
         self._lock = threading.Lock()  # held while calibrating; never needed to read the result
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._parts: _HeldOutParts | None = None
-        self.calibration: Calibration | None = None
-        if stored := read_state_file(self._path, tuple[Calibration, _PartsFile]):
-            calibration, file = stored
+        self.threshold: Threshold | None = None
+        if stored := read_state_file(self._path, tuple[Calibration, _PartsFile, list[list[int]]]):
+            calibration, file, sample_indices = stored
             path = directory / file.name
             if path.exists() and blake3().update_mmap(path).hexdigest() == file.digest:
                 self._parts = _HeldOutParts(directory, file, calibration.false_reject_rate)
-                self.calibration = calibration
+                self.threshold = self._parts.create_threshold(calibration, sample_indices)
             else:
                 logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
         self._delete_unused_files()
@@ -178,8 +218,9 @@ class Calibrator:
 
     def _calibrate_on(self, parts: _HeldOutParts, bank: RemoteBank) -> Calibration:
         calibration = parts.compute_calibration(bank, self._stopping)
-        write_state_file(self._path, (calibration, parts.file))
-        self._parts, self.calibration = parts, calibration
+        sample_indices = parts.select_sample_indices()
+        write_state_file(self._path, (calibration, parts.file, sample_indices))
+        self._parts, self.threshold = parts, parts.create_threshold(calibration, sample_indices)
         return calibration
 
     def calibrate_threshold(
@@ -201,7 +242,7 @@ class Calibrator:
 
     def request_version(self, version: int) -> None:
         """Start a recalibration if the calibration is older than `version`. Never blocks."""
-        if self.calibration is not None and self.calibration.version < version:
+        if self.threshold is not None and self.threshold.calibration.version < version:
             self._requested.set()
 
     def _run_recalibrations(self) -> None:

@@ -5,6 +5,8 @@ from __future__ import annotations
 import time
 from dataclasses import dataclass
 
+from numpy.typing import ArrayLike
+
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, OverloadedError
 from refbank.protocol.manifests import Manifest
@@ -49,18 +51,24 @@ class RemoteBank:
             timeout_seconds=self.timeout_seconds,
         )
 
+    def score_live_patches(
+        self, patches: ArrayLike, *, version: int | None = None, top_count: int | None = None
+    ) -> ScoreResult:
+        return self.client.score_patches(
+            self.part_type,
+            patches,
+            version=version,
+            top_count=top_count,
+            extractor_id=self.extractor_id,
+            timeout_seconds=self.timeout_seconds,
+        )
+
     def score_patches(self, patches: Vectors, version: int | None = None) -> ScoreResult:
         """Score in the background: under overload, yield to live parts until the timeout."""
         deadline = time.monotonic() + self.timeout_seconds
         while True:
             try:
-                return self.client.score_patches(
-                    self.part_type,
-                    patches,
-                    version=version,
-                    extractor_id=self.extractor_id,
-                    timeout_seconds=self.timeout_seconds,
-                )
+                return self.score_live_patches(patches, version=version)
             except OverloadedError:
                 if time.monotonic() + _OVERLOAD_DELAY_SECONDS > deadline:
                     raise

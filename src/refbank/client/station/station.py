@@ -29,7 +29,6 @@ from refbank.errors import ConflictError, InvalidInputError, RefbankError, Unava
 from refbank.files import AtomicFile, create_directory
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
-from refbank.protocol.scores import ScoreResult
 from refbank.vectors import VectorIds, reshape_to_rows
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -51,7 +50,8 @@ class Verdict:
     score: float | None = None  # the largest of `distances`
     threshold: float | None = None
     version: int | None = None  # that all of `distances` come from
-    calibration_version: int | None = None  # below `version` while a recalibration runs
+    # Below `version` while a recalibration runs; `threshold` is then a lower bound on its result.
+    calibration_version: int | None = None
     distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
     vector_ids: VectorIds | None = None
 
@@ -221,25 +221,34 @@ class Station:
             normal_parts, dimension, false_reject_rate, timeout_seconds
         )
 
-    def _score_part(
-        self, patches: ArrayLike, top_count: int | None, timeout_seconds: float
-    ) -> ScoreResult:
-        """Score on a version at or above the floor, and persist that version as the floor."""
-        self._check_open()
-        deadline = time.monotonic() + timeout_seconds
-        if self._floor.value is None:
-            self._floor.advance_to_head(self._get_bank(timeout_seconds))
-        while True:
-            result = self._bank.client.score_patches(
-                self.part_type,
-                patches,
-                top_count=top_count,
-                extractor_id=self._bank.extractor_id,
-                timeout_seconds=round(max(deadline - time.monotonic(), 0.0), 3),
+    def _get_bank_until(self, deadline: float) -> RemoteBank:
+        return self._get_bank(round(max(deadline - time.monotonic(), 0.0), 3))
+
+    def _judge_part(self, patches: ArrayLike, top_count: int | None, deadline: float) -> Verdict:
+        result = self._get_bank_until(deadline).score_live_patches(patches, top_count=top_count)
+        score = float(np.nanmax(result.distances))
+        verdict = Verdict(
+            outcome="not_inspected",
+            reason="the station has no calibration; call calibrate_threshold",
+            score=score,
+            version=result.version,
+            distances=result.distances,
+            vector_ids=result.vector_ids,
+        )
+        if (threshold := self._calibrator.threshold) is not None:
+            self._calibrator.request_version(result.version)
+            value = threshold.compute_value(self._get_bank_until(deadline), result.version)
+            verdict = dataclasses.replace(
+                verdict,
+                outcome="pass" if score <= value else "fail",
+                reason=None,
+                threshold=value,
+                calibration_version=threshold.calibration.version,
             )
-            # It is below the floor only if a concurrent call has just returned a newer version.
-            if self._floor.advance_version(result.version, result.digest):
-                return result
+        if self._floor.advance_version(result.version, result.digest):
+            return verdict
+        # A concurrent call has just returned a newer version.
+        return self._judge_part(patches, top_count, deadline)
 
     def inspect_part(
         self,
@@ -254,30 +263,15 @@ class Station:
         are NaN. The score and the outcome are the same.
         """
         try:
-            result = self._score_part(patches, top_count, timeout_seconds)
+            self._check_open()
+            deadline = time.monotonic() + timeout_seconds
+            if self._floor.value is None:
+                self._floor.advance_to_head(self._get_bank(timeout_seconds))
+            return self._judge_part(patches, top_count, deadline)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
             return Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
-        self._calibrator.request_version(result.version)
-        score = float(np.nanmax(result.distances))
-        verdict = Verdict(
-            outcome="not_inspected",
-            reason="the station has no calibration; call calibrate_threshold",
-            score=score,
-            version=result.version,
-            distances=result.distances,
-            vector_ids=result.vector_ids,
-        )
-        if (calibration := self._calibrator.calibration) is None:
-            return verdict
-        return dataclasses.replace(
-            verdict,
-            outcome="pass" if score <= calibration.threshold else "fail",
-            reason=None,
-            threshold=calibration.threshold,
-            calibration_version=calibration.version,
-        )
 
     def get_state(self) -> StationState:
         self._check_open()
@@ -286,6 +280,7 @@ class Station:
             entries = Outbox(self._database).list_entries()
             quarantined_ids = self._reference_set.list_quarantined_batch_ids()
             floor, error = self._floor.value, self._synchronizer.last_error
+            threshold = self._calibrator.threshold
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
@@ -301,6 +296,6 @@ class Station:
                     and not set(entry.batch_ids).isdisjoint(quarantined_ids)
                 ],
                 floor_version=None if floor is None else floor[0],
-                calibration=self._calibrator.calibration,
+                calibration=None if threshold is None else threshold.calibration,
                 last_sync_error=None if error is None else str(error),
             )

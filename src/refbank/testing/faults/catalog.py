@@ -6,6 +6,7 @@ import functools
 from collections.abc import Callable
 
 from refbank.testing.faults import (
+    combined_faults,
     disk_faults,
     membership_faults,
     network_faults,
@@ -45,6 +46,9 @@ _PORTABLE_FAULTS: list[Fault] = [
     membership_faults.replace_dead_node,
     membership_faults.add_and_remove_voter,
     membership_faults.add_and_lose_scoring_node,
+    membership_faults.kill_all_during_membership_changes,
+    combined_faults.combine_minority_faults,
+    combined_faults.combine_faults_without_recovery,
 ]
 _ETCD_FAULTS: list[Fault] = [
     process_faults.kill_etcd_leader,

@@ -195,7 +195,7 @@ def corrupt_etcd_records(testbed: FaultTestbed) -> None:
 
 
 @contextlib.contextmanager
-def _keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
+def keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
     def fill_disks() -> None:  # Garbage collection keeps freeing space.
         for disk in disks:
             disk.fill_free_space()
@@ -209,7 +209,7 @@ def _keep_disks_full(disks: Sequence[Disk]) -> Iterator[None]:
 
 
 def _publish_with_full_disks(testbed: FaultTestbed, indices: Sequence[int]) -> None:
-    with _keep_disks_full([testbed.get_disk(index) for index in indices]):
+    with keep_disks_full([testbed.get_disk(index) for index in indices]):
         testbed.expect_publishing()
         testbed.sleep_randomly(5.0)
         testbed.expect_publishing()
@@ -227,7 +227,7 @@ def fill_replica_disks(testbed: FaultTestbed) -> None:
 def fill_all_disks(testbed: FaultTestbed) -> None:
     """Scoring goes on, also from nodes that restart with no free space."""
     disks = [testbed.get_disk(index) for index in testbed.voters]
-    with testbed.allow_lost_quorum(), _keep_disks_full(disks):
+    with testbed.allow_lost_quorum(), keep_disks_full(disks):
         testbed.sleep_randomly(10.0)
         testbed.expect_serving()
         restarted = testbed.choose_nodes(testbed.rng.randint(1, len(testbed.voters)))
@@ -237,12 +237,18 @@ def fill_all_disks(testbed: FaultTestbed) -> None:
     testbed.expect_publishing()
 
 
-def block_replica_disks(testbed: FaultTestbed) -> None:
-    """Writes to the disks of a shard's replicas hang, while those nodes answer heartbeats."""
+@contextlib.contextmanager
+def keep_disks_blocked(disks: Sequence[Disk]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
-        for disk in map(testbed.get_disk, targets.find_replicas(testbed)):
+        for disk in disks:
             disk.block_writes()
             stack.callback(disk.unblock_writes)
+        yield
+
+
+def block_replica_disks(testbed: FaultTestbed) -> None:
+    """Writes to the disks of a shard's replicas hang, while those nodes answer heartbeats."""
+    with keep_disks_blocked([testbed.get_disk(index) for index in targets.find_replicas(testbed)]):
         testbed.expect_publishing()
         testbed.expect_publishing()
 
@@ -253,17 +259,14 @@ def slow_disks(testbed: FaultTestbed) -> None:
     stall_seconds = testbed.rng.choice([0.3, 1.0, 3.0])
 
     def stall_disks() -> None:
-        with contextlib.ExitStack() as stack:
-            for disk in disks:
-                disk.block_writes()
-                stack.callback(disk.unblock_writes)
+        with keep_disks_blocked(disks):
             time.sleep(stall_seconds)
 
     with repeat_in_background(stall_disks):
         testbed.expect_publishing()
 
 
-def _cut_power(testbed: FaultTestbed, indices: Sequence[int]) -> None:
+def cut_node_power(testbed: FaultTestbed, indices: Sequence[int]) -> None:
     assert testbed.network is not None
     for index in indices:
         testbed.cluster.pause_node(index)
@@ -277,14 +280,14 @@ def _cut_power(testbed: FaultTestbed, indices: Sequence[int]) -> None:
 
 def cut_minority_power(testbed: FaultTestbed) -> None:
     indices = testbed.choose_minority()
-    _cut_power(testbed, indices)
+    cut_node_power(testbed, indices)
     testbed.expect_publishing()
     testbed.start_nodes(indices)
 
 
 def cut_all_power(testbed: FaultTestbed) -> None:
     with testbed.allow_lost_quorum():
-        _cut_power(testbed, testbed.nodes)
+        cut_node_power(testbed, testbed.nodes)
     restart_bare_majority(testbed)
 
 

@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+import functools
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
 from refbank.testing.faults import audit
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
 from refbank.testing.faults.part_types import PART_TYPES, SPREAD
@@ -51,6 +55,30 @@ def replace_dead_node(testbed: FaultTestbed) -> None:
 def add_and_remove_voter(testbed: FaultTestbed) -> None:
     _add_node(testbed, is_voting=True)
     _remove_node(testbed, testbed.choose_nodes(1)[0])
+    _update_endpoints(testbed)
+
+
+def _kill_all_during_call(testbed: FaultTestbed, call: Callable[..., None]) -> None:
+    """The client retries `call` until the restarted cluster has completed it."""
+    with ThreadPoolExecutor(1) as pool, audit.require_success("membership", repr(call)):
+        future = pool.submit(call, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS)
+        testbed.sleep_randomly(testbed.rng.choice([0.1, 1.0, 6.0]))
+        with testbed.allow_lost_quorum():
+            testbed.kill_nodes(testbed.nodes)
+            testbed.start_nodes(testbed.nodes)
+        future.result()
+
+
+def kill_all_during_membership_changes(testbed: FaultTestbed) -> None:
+    (removed,), added = testbed.choose_nodes(1), testbed.create_node(is_voting=True)
+    client, member = testbed.client, testbed.cluster.members[added]
+    testbed.nodes.append(added)
+    testbed.voters.append(added)
+    testbed.start_nodes([added])
+    _kill_all_during_call(testbed, functools.partial(client.add_member, member))
+    testbed.expect_recovery()
+    _kill_all_during_call(testbed, functools.partial(client.remove_member, f"node-{removed}"))
+    _remove_node(testbed, removed)
     _update_endpoints(testbed)
 
 

@@ -15,7 +15,7 @@ from refbank.testing.faults.sandbox import Network
 from refbank.testing.faults.testbed import FaultTestbed
 
 # Drops the packets toward a node's listening ports, and so only connections in one direction.
-_REQUEST_CONDITION = "tcp dport < 32768"
+REQUEST_CONDITION = "tcp dport < 32768"
 
 
 def list_hosts(indices: Iterable[int]) -> list[str]:
@@ -96,7 +96,7 @@ def drop_packets_one_way(testbed: FaultTestbed) -> None:
 
 
 def drop_connections_one_way(testbed: FaultTestbed) -> None:
-    _drop_one_way(testbed, _REQUEST_CONDITION)
+    _drop_one_way(testbed, REQUEST_CONDITION)
 
 
 def block_merger_connections(testbed: FaultTestbed) -> None:
@@ -106,7 +106,7 @@ def block_merger_connections(testbed: FaultTestbed) -> None:
     mergers = [members[member] for member in ranking[: (len(ranking) - 1) // 2]]
     others = testbed.list_other_nodes(mergers)
     with open_network(testbed) as network:
-        network.drop_packets(list_hosts(others), list_hosts(mergers), _REQUEST_CONDITION)
+        network.drop_packets(list_hosts(others), list_hosts(mergers), REQUEST_CONDITION)
         testbed.expect_publishing()
         testbed.expect_publishing()
 
@@ -116,7 +116,7 @@ def block_replica_connections(testbed: FaultTestbed) -> None:
     replicas = targets.find_replicas(testbed)
     others = testbed.list_other_nodes(replicas)
     with open_network(testbed) as network:
-        network.drop_packets(list_hosts(replicas), list_hosts(others), _REQUEST_CONDITION)
+        network.drop_packets(list_hosts(replicas), list_hosts(others), REQUEST_CONDITION)
         testbed.expect_publishing()
         testbed.expect_publishing()
 

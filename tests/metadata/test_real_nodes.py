@@ -192,13 +192,15 @@ def test_recovery_from_an_old_survivor_reissues_no_version_number(
             for name, contribution_id in lost_ids.items():
                 with pytest.raises(NotFoundError):
                     node_client.get_contribution(name, contribution_id)
-        assert publish_vectors(client, 3) == publish_vectors(client, 3, "b") == report["epoch"]
+        wait_until(lambda: client.get_manifest("a").version == report["epoch"])
+        assert publish_vectors(client, 3) == report["epoch"] + 1
+        assert publish_vectors(client, 3, "b") == report["epoch"]
         assert client.list_credentials() == [credential]
         cluster.start_node(2)
         cluster.wait_until_ready()
         wait_until_admitted(client)
         cluster.kill_node(0)
-        assert publish_vectors(client, 2) == report["epoch"] + 1
+        assert publish_vectors(client, 2) == report["epoch"] + 2
         check_bank(client, [1, 3, 2])
 
 
@@ -247,5 +249,6 @@ def test_recovery_replaces_a_lost_sqlite_file(tmp_path):
         assert report["versions"] == {"a": 2} and not report["has_old_store"]
         for index in range(3):
             cluster.start_node(index)
-        assert publish_vectors(client, 3) == report["epoch"]
+        wait_until(lambda: client.get_manifest("a").version == report["epoch"])
+        assert publish_vectors(client, 3) == report["epoch"] + 1
         check_bank(client, [1, 2, 3])

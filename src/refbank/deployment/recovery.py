@@ -281,9 +281,11 @@ class _Recovery:
 
         # A tail is ordered by revision, so its keys are written in their old order.
         ordered_tails = sorted(tails.items(), key=lambda item: item[1].revision)
+        # Every bank is published again, because a station's floor may be a lost version.
+        pending_names = {*self._catalog.heads, *(key.split("/")[1] for key in tails)}
         values = {
             **{key: record.value for key, record in ordered_tails},
-            **{keys.PENDING + key.split("/")[1]: b"1" for key in tails},
+            **{keys.PENDING + name: b"1" for name in pending_names},
             **{k: r.value for k, r in old_records.items() if k.startswith(keys.CREDENTIALS)},
             **self._create_catalog_values(epoch, lost_node_ids),
         }

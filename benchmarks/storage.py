@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import resource
 import tempfile
 import time
@@ -98,7 +99,7 @@ def measure_versions(
     station_count: int = 24,
     row_count: int = 4000,
     version_count: int = 8,
-    shard_count: int = 4,
+    shard_count: int = 2,
     thread_count: int = 8,
     verify: bool = False,
 ) -> None:
@@ -142,6 +143,53 @@ def measure_versions(
         del indexes, shards
         report, seconds = time_call(verify_version, store, head, thread_count)
         print(f"verify: passed={report.passed} in {seconds:.1f} s")
+
+
+@application.command("growth")
+def measure_growth(
+    profile: str = "clustered",
+    capacity: int = 1_000_000,
+    history_factors: str = "1,10",
+    row_count: int = 4000,
+    thread_count: int = 8,
+) -> None:
+    """The cost of a version after 1.44 x capacity x factor vectors, by the size of its input.
+
+    The profile "gaussian" has 4 dimensions, so that the vectors of a year fit on a small disk.
+    """
+    compile_kernels()
+    mixture, rng = Mixture(profile, 0) if profile in PROFILES else None, np.random.default_rng(0)
+    publisher = LocalPublisher(256 if mixture else 4, capacity, 2, thread_count)
+    blobs, sequences = publisher.store.blobs, itertools.count()
+
+    def create_contribution(size: int) -> Contribution:
+        sequence = next(sequences)
+        if mixture:
+            vectors = mixture.sample_patches(size, sequence % 720, sequence)
+        else:
+            vectors = rng.standard_normal((size, 4), np.float32)
+        return publisher.create_contribution(vectors, sequence % 720, sequence)
+
+    print("history new_rows seconds cpu_seconds peak_GiB added checkpoint_MB manifest_kB")
+    for factor in map(float, history_factors.split(",")):
+        while not publisher.head or publisher.head.vector_count < int(1.44 * capacity * factor):
+            publisher.publish_version([create_contribution(capacity * 6 // 100) for _ in range(24)])
+        for count, size in [(1, row_count), *[(24, row_count)] * 3, (24, 10 * row_count)]:
+            base, contributions = publisher.head, [create_contribution(size) for _ in range(count)]
+            Path("/proc/self/clear_refs").write_text("5")  # resets VmHWM
+            started_at = time.process_time()
+            seconds, head = sum(publisher.publish_version(contributions)), publisher.head
+            cpu_seconds = time.process_time() - started_at
+            peak_kib = int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0])
+            written = set(head.checkpoint) - set(base.checkpoint)
+            print(
+                f"{base.vector_count:10} {count * size:7} {seconds:6.1f} {cpu_seconds:6.1f} "
+                f"{peak_kib / 2**20:5.2f} "
+                f"{len(read_row_changes(blobs, head.row_changes)['added']):7} "
+                f"{sum(blobs.get_path(digest).stat().st_size for digest in written) / 1e6:7.2f} "
+                f"{blobs.get_path(head.digest).stat().st_size / 1e3:5.1f}",
+                flush=True,
+            )
 
 
 @application.command("history")

@@ -1,7 +1,9 @@
 import asyncio
+import functools
 import sqlite3
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -49,6 +51,32 @@ async def test_held_write_lock_blocks_neither_reads_nor_the_event_loop(tmp_path)
     holder.close()
     assert (await store.transact(puts={"key": b"new"})).succeeded
     await store.close()
+
+
+async def test_no_write_overlaps_the_checkpoint_after_a_commit(tmp_path, monkeypatch):
+    has_committed, may_return = threading.Event(), threading.Event()
+
+    class SlowCheckpointConnection(sqlite3.Connection):
+        def __exit__(self, *arguments):
+            super().__exit__(*arguments)  # releases SQLite's write lock, as before a checkpoint
+            has_committed.set()
+            may_return.wait()
+
+    first, second = (SqliteStore(tmp_path / "metadata.sqlite") for _ in range(2))
+    await second.transact(puts={"key": b"0"})
+    connect = functools.partial(sqlite3.connect, factory=SlowCheckpointConnection)
+    monkeypatch.setattr(sqlite3, "connect", connect)
+    writing = asyncio.create_task(first.transact(puts={"key": b"1"}))
+    await asyncio.to_thread(has_committed.wait)
+    try:
+        with pytest.raises(UnavailableError, match="locked"):
+            await second.transact(puts={"key": b"2"})
+    finally:
+        may_return.set()
+    await writing
+    assert (await second.transact(conditions={"key": b"1"}, puts={"key": b"2"})).succeeded
+    await first.close()
+    await second.close()
 
 
 async def test_no_store_returns_a_revision_before_it_is_synced(tmp_path, monkeypatch):

@@ -122,7 +122,7 @@ def test_arrays_round_trip_through_memory_maps(bank, tmp_path):
 
 
 def test_unknown_format_is_refused(bank):
-    with pytest.raises(InvalidInputError, match="format version 99"):
+    with pytest.raises(InvalidInputError, match="format_version=99"):
         ExactIndex.from_arrays(bank[2].get_arrays() | {"format": np.array([99])})
 
 

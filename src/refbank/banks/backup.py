@@ -12,8 +12,8 @@ import msgspec
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.files import create_directory, read_checked_file, write_checked_file
+from refbank.formats import decode_record
 from refbank.protocol.limits import validate_name
-from refbank.protocol.manifests import check_format_version
 from refbank.protocol.messages import PartType
 from refbank.storage.blobs import BlobStore
 
@@ -51,9 +51,7 @@ def read_backup_index(directory: Path) -> BackupIndex:
         raise InvalidInputError(
             f"{directory / INDEX_NAME} is missing or corrupt; expected a complete backup"
         )
-    format_version = msgspec.json.decode(content)["format_version"]
-    check_format_version(format_version, BACKUP_FORMAT_VERSION, "the backup")
-    return msgspec.json.decode(content, type=BackupIndex)
+    return decode_record(content, BackupIndex, BACKUP_FORMAT_VERSION, "the backup")
 
 
 def write_backup_index(directory: Path, index: BackupIndex) -> None:

@@ -13,7 +13,7 @@ from msgspec import Meta
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import DECODE_ERRORS, check_format_version
 from refbank.storage.blobs import ALIGNMENT_BYTES, BlobStore
 
 SEGMENT_FORMAT_VERSION = 1
@@ -65,7 +65,7 @@ def decode_segment(content: bytes | memoryview, kind: str) -> Arrays:
             values = np.frombuffer(content, array.dtype, math.prod(array.shape), offset)
             arrays[array.name] = values.reshape(array.shape)
             offset += values.nbytes + -values.nbytes % ALIGNMENT_BYTES
-    except (msgspec.DecodeError, ValueError, OverflowError) as error:
+    except (*DECODE_ERRORS, ValueError, OverflowError) as error:
         raise InvalidInputError(f"the {kind} segment is malformed: {error}") from error
     if header.kind != kind or offset != len(content):
         raise InvalidInputError(

@@ -6,18 +6,13 @@ import functools
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
 from refbank.banks.contributions import write_contribution
 from refbank.banks.history import History
+from refbank.formats import decode_record
 from refbank.protocol.ledger import LEDGER_FORMAT_VERSION, LedgerChunk
-from refbank.protocol.manifests import Manifest, check_format_version, decode_manifest
+from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import Vectors
-
-
-class _FormatHeader(msgspec.Struct):
-    format_version: int
 
 
 def open_blob_store(directory: Path) -> BlobStore:
@@ -37,10 +32,7 @@ def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:
 
 
 def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
-    encoded = blobs.read(digest)
-    header = msgspec.json.decode(encoded, type=_FormatHeader)
-    check_format_version(header.format_version, LEDGER_FORMAT_VERSION, "the ledger chunk")
-    return msgspec.json.decode(encoded, type=LedgerChunk)
+    return decode_record(blobs.read(digest), LedgerChunk, LEDGER_FORMAT_VERSION, "the ledger chunk")
 
 
 class PartTypeStore:

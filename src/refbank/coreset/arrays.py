@@ -9,7 +9,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.errors import InvalidInputError
+from refbank.formats import check_format_version
 
 FORMAT_VERSION = 1
 
@@ -24,10 +24,5 @@ class ArrayRecord:
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Self:
-        found = int(arrays["format_version"][0])
-        if found != FORMAT_VERSION:
-            raise InvalidInputError(
-                f"{cls.__name__} has format_version={found}; "
-                f"this release reads only {FORMAT_VERSION}"
-            )
+        check_format_version(int(arrays["format_version"][0]), FORMAT_VERSION, cls.__name__)
         return cls(**{field.name: arrays[field.name] for field in fields(cls)})

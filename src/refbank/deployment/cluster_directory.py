@@ -20,10 +20,10 @@ from refbank.deployment.certificates import KeyPair, create_authority, issue_nod
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
 from refbank.errors import ConflictError, NotFoundError
 from refbank.files import create_directory, write_file_atomically
+from refbank.formats import FormatHeader, check_format_version
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.limits import validate_name
-from refbank.protocol.manifests import check_format_version
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
 
@@ -78,11 +78,10 @@ class ClusterDirectory:
     def read_description(self) -> ClusterDescription:
         if not self.has_cluster:
             raise NotFoundError(f"directory={self.path} holds no cluster")
-        description = read_config_file(self._description_path, ClusterDescription)
-        check_format_version(
-            description.format_version, CLUSTER_FORMAT_VERSION, str(self._description_path)
-        )
-        return description
+        path = self._description_path
+        header = read_config_file(path, FormatHeader)
+        check_format_version(header.format_version, CLUSTER_FORMAT_VERSION, str(path))
+        return read_config_file(path, ClusterDescription)
 
     def create_cluster(self, members: Sequence[Member], metadata: MetadataKind) -> None:
         """Write a new cluster's keys, bundles and client configuration; overwrite nothing."""

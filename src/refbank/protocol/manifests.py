@@ -5,7 +5,7 @@ from __future__ import annotations
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import InvalidInputError
+from refbank.formats import decode_record
 
 MANIFEST_FORMAT_VERSION = 1
 
@@ -70,24 +70,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return [self.digest, self.ledger, self.row_changes, *self.list_recomputable_blobs()]
 
 
-class _FormatHeader(msgspec.Struct):
-    format_version: int
-
-
-def check_format_version(found: int, expected: int, description: str) -> None:
-    if found != expected:
-        raise InvalidInputError(
-            f"{description} has format_version={found}; this release reads only {expected}"
-        )
-
-
 def encode_manifest(manifest: Manifest) -> bytes:
     return msgspec.json.encode(msgspec.structs.replace(manifest, digest=""))
 
 
 def decode_manifest(encoded: bytes) -> Manifest:
     """Return the manifest in `encoded`, with its `digest` computed from those bytes."""
-    header = msgspec.json.decode(encoded, type=_FormatHeader)
-    check_format_version(header.format_version, MANIFEST_FORMAT_VERSION, "the manifest")
-    manifest = msgspec.json.decode(encoded, type=Manifest)
+    manifest = decode_record(encoded, Manifest, MANIFEST_FORMAT_VERSION, "the manifest")
     return msgspec.structs.replace(manifest, digest=blake3(encoded).hexdigest())

@@ -24,8 +24,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.formats import check_format_version
 from refbank.protocol.limits import MAX_SHARD_COUNT
-from refbank.protocol.manifests import check_format_version
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.vectors import MAX_MAGNITUDE, Distances, Vectors
 

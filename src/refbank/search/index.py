@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.formats import check_format_version
 from refbank.search.distances import compute_distances
 from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows
@@ -51,11 +52,7 @@ class ExactIndex:
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> ExactIndex:
         """Wrap the result of `get_arrays` without copying; the arrays must not change."""
-        version = int(arrays["format"][0])
-        if version != FORMAT_VERSION:
-            raise InvalidInputError(
-                f"the index has format version {version}; expected {FORMAT_VERSION}"
-            )
+        check_format_version(int(arrays["format"][0]), FORMAT_VERSION, "the index")
         row_count, dimension = arrays["vectors"].shape
         return cls(dimension, [Part.from_arrays(arrays)] if row_count else [])
 

@@ -3,22 +3,27 @@
 from __future__ import annotations
 
 import asyncio
+import fcntl
 import functools
 import os
 import sqlite3
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from refbank.errors import UnavailableError
 from refbank.files import create_directory, sync_directory, sync_file
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import check_format_version
 from refbank.storage.metadata import Record, TransactionResult, get_key_range
 
 SQLITE_FORMAT_VERSION = 1
 _TIMEOUT_SECONDS = 3.0
+_LOCK_POLL_SECONDS = 0.002
+# Closing any descriptor of the file would release the POSIX locks of this process's connections.
+_CREATION_LOCK = threading.Lock()
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE IF NOT EXISTS records (
@@ -33,8 +38,9 @@ COMMIT;
 
 def _open_database(path: Path) -> sqlite3.Connection:
     create_directory(path.parent)
-    if not path.exists():
-        os.close(os.open(path, os.O_CREAT, 0o600))
+    with _CREATION_LOCK:
+        if not path.exists():
+            os.close(os.open(path, os.O_CREAT, 0o600))
     database = sqlite3.connect(path, timeout=_TIMEOUT_SECONDS, isolation_level=None)
     try:
         database.execute("PRAGMA journal_mode = WAL")
@@ -48,6 +54,25 @@ def _open_database(path: Path) -> sqlite3.Connection:
         database.close()
         raise
     return database
+
+
+@contextmanager
+def _exclude_writers(wal_path: Path, deadline: float) -> Iterator[None]:
+    """Hold a lock that also covers the checkpoint which SQLite may run after a commit.
+
+    Before SQLite 3.51.3, a write during another connection's checkpoint can lose committed
+    transactions (the "WAL-reset bug"). SQLite itself takes no lock on the WAL file.
+    """
+    with wal_path.open("rb") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"the metadata file {wal_path} is locked") from None
+                time.sleep(_LOCK_POLL_SECONDS)
+        yield
 
 
 def _read_records(database: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Record]:
@@ -70,16 +95,17 @@ class _Connection:
     """A lazily opened connection with its own thread."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self._path, self._wal_path = path, Path(f"{path.resolve()}-wal")
         self._database: sqlite3.Connection | None = None
         self._durable_revision = 0
         self.executor = ThreadPoolExecutor(1, "sqlite")
 
     @contextmanager
-    def _open_transaction(self, is_write: bool) -> Iterator[sqlite3.Connection]:
+    def _open_transaction(self, is_write: bool, deadline: float) -> Iterator[sqlite3.Connection]:
         try:
             self._database = self._database or _open_database(self._path)
-            with self._database:
+            lock = _exclude_writers(self._wal_path, deadline) if is_write else nullcontext()
+            with lock, self._database:
                 self._database.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
                 yield self._database
         except sqlite3.DatabaseError as error:
@@ -96,7 +122,7 @@ class _Connection:
         if time.monotonic() > deadline:
             raise UnavailableError(f"the metadata file {self._path} is locked or slow")
         is_write = bool(puts or deletes)
-        with self._open_transaction(is_write) as database:
+        with self._open_transaction(is_write, deadline) as database:
             (revision,) = database.execute("SELECT revision FROM store").fetchone()
             succeeded = all(_check_condition(database, *item) for item in conditions.items())
             if succeeded and is_write:
@@ -113,7 +139,7 @@ class _Connection:
         # The fsync follows the commit because a process that is paused while it holds the write
         # lock blocks all others. Readers therefore also sync before they return a new revision.
         if revision > self._durable_revision:
-            sync_file(Path(f"{self._path.resolve()}-wal"))
+            sync_file(self._wal_path)
             self._durable_revision = revision
         return TransactionResult(succeeded, revision, records)
 

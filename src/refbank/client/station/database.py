@@ -15,7 +15,7 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import check_format_version
 from refbank.vectors import Vectors
 
 STATION_FORMAT_VERSION = 1

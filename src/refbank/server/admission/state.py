@@ -9,7 +9,7 @@ from typing import Any, Literal
 import msgspec
 
 from refbank.files import read_checked_file, write_checked_file
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import decode_record
 from refbank.server.admission.progress import Progress
 from refbank.server.admission.wal import WalChecksum
 
@@ -35,10 +35,6 @@ class State(msgspec.Struct, frozen=True, kw_only=True):
     sqlite_revision: int = 0
 
 
-class _FormatVersion(msgspec.Struct):
-    format_version: int
-
-
 class StateFile:
     """`state` is always durable, or else describes a directory without a valid file."""
 
@@ -47,9 +43,7 @@ class StateFile:
         self._lock = asyncio.Lock()
         self.state = State(node_id=node_id, may_bootstrap=has_marker and not self._path.exists())
         if (content := read_checked_file(self._path)) is not None:
-            version = msgspec.json.decode(content, type=_FormatVersion).format_version
-            check_format_version(version, STATE_FORMAT_VERSION, str(self._path))
-            stored = msgspec.json.decode(content, type=State)
+            stored = decode_record(content, State, STATE_FORMAT_VERSION, str(self._path))
             if stored.node_id == node_id:  # Another node's disk counts as an empty one.
                 self.state = stored
 

@@ -13,6 +13,7 @@ from aiohttp import web
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.formats import DECODE_ERRORS
 from refbank.protocol.limits import MAX_JSON_BYTES
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
@@ -62,7 +63,7 @@ async def read_message(
 ) -> T:
     try:
         return msgspec.json.decode(await read_body(request, max_bytes), type=message_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InvalidInputError(f"invalid JSON body: {error}") from error
 
 

@@ -10,7 +10,7 @@ import time
 import msgspec
 from aiohttp import web
 
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import ConflictError
 from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.manifests import Manifest
 from refbank.server.api.requests import create_json_response, read_body, read_message
@@ -106,10 +106,7 @@ class RestoreApi:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
         name, part_type = archive.name, archive.part_type
         head_key, pending_key = keys.HEADS + name, keys.PENDING + name
-        try:
-            manifest = await archive.read_manifest(validate_digest(request.match_info["digest"]))
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InvalidInputError(f"the blob is not a manifest: {error}") from error
+        manifest = await archive.read_manifest(validate_digest(request.match_info["digest"]))
         found = (manifest.part_type, manifest.dimension, manifest.capacity, len(manifest.shards))
         expected = (name, part_type.dimension, part_type.capacity, part_type.shard_count)
         if found != expected:

@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from refbank.files import read_checked_file, write_checked_file
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import decode_record
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
 from refbank.server.concurrency import Signal
@@ -71,8 +71,7 @@ class Catalog:
         self.demands: dict[str, dict[str, float]] = {}
         self.revoked_ids: set[str] = set()
         if (content := read_checked_file(path)) is not None:
-            update = msgspec.json.decode(content, type=CatalogUpdate)
-            check_format_version(update.format_version, CATALOG_FORMAT_VERSION, str(path))
+            update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
             self.apply_update(update)
         self._saved_position = self.position
 

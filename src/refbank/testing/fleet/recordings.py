@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.manifests import check_format_version
+from refbank.formats import decode_record
 from refbank.testing.fleet.scenario import Scenario
 
 RECORDING_FORMAT_VERSION = 1
@@ -94,15 +94,8 @@ def write_recording(path: Path, recording: Recording) -> None:
     path.write_bytes(msgspec.msgpack.encode(recording))
 
 
-class _FormatHeader(msgspec.Struct):
-    format_version: int
-
-
 def read_recording(path: Path) -> Recording:
-    encoded = path.read_bytes()
-    try:
-        header = msgspec.msgpack.decode(encoded, type=_FormatHeader)
-        check_format_version(header.format_version, RECORDING_FORMAT_VERSION, str(path))
-        return msgspec.msgpack.decode(encoded, type=Recording)
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{path} is not a simulation recording: {error}") from error
+    encoded, description = path.read_bytes(), f"the simulation recording {path}"
+    return decode_record(
+        encoded, Recording, RECORDING_FORMAT_VERSION, description, msgspec.msgpack.decode
+    )

@@ -18,8 +18,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
+from refbank.formats import FormatHeader, decode_record
 from refbank.protocol.ledger import Receipt
-from refbank.protocol.manifests import Manifest, check_format_version
+from refbank.protocol.manifests import Manifest
 
 HISTORY_FORMAT_VERSION = 1
 _FILE_SUFFIX = ".history.jsonl"
@@ -165,17 +166,13 @@ PartTypeEvent = (
 Event = PartTypeEvent | QuorumChange | Failure | Fault
 
 
-class _Header(msgspec.Struct):
-    format_version: int
-
-
 class HistoryWriter:
     """Appends events to a new file in `directory`. Thread-safe; events survive a SIGKILL."""
 
     def __init__(self, directory: Path, name: str) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._path = directory / f"{name}-{uuid.uuid4().hex[:8]}{_FILE_SUFFIX}"
-        self._path.write_bytes(msgspec.json.encode(_Header(HISTORY_FORMAT_VERSION)) + b"\n")
+        self._path.write_bytes(msgspec.json.encode(FormatHeader(HISTORY_FORMAT_VERSION)) + b"\n")
         self._lock = threading.Lock()
 
     def record_event(self, event: Event) -> None:
@@ -192,8 +189,7 @@ def read_history(directory: Path) -> list[Event]:
         # A killed writer may leave an incomplete last line, which has no line terminator.
         for line_index, line in enumerate(path.read_bytes().split(b"\n")[:-1]):
             if line_index == 0:
-                found = msgspec.json.decode(line, type=_Header).format_version
-                check_format_version(found, HISTORY_FORMAT_VERSION, str(path))
+                decode_record(line, FormatHeader, HISTORY_FORMAT_VERSION, str(path))
             else:
                 events.append(decoder.decode(line))
     return sorted(events, key=lambda event: event.recorded_at)

@@ -3,6 +3,8 @@ import os
 import ssl
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from refbank.errors import UnavailableError
 from refbank.server.admission import etcd_member, etcd_process
@@ -38,6 +40,31 @@ async def test_only_reads_are_hedged():
     error, called = await call_members({"a": None, "b": 1}, is_idempotent=False)
     assert isinstance(error, UnavailableError)
     assert called == ["a"]
+
+
+async def test_unresponsive_member_does_not_exhaust_the_connection_pool(monkeypatch):
+    monkeypatch.setattr("refbank.storage.etcd_client._CONNECT_TIMEOUT_SECONDS", 600)
+    stalled_requests = asyncio.Semaphore(0)
+
+    async def stall_request(_):
+        stalled_requests.release()
+        await asyncio.Event().wait()
+
+    async def answer_request(_):
+        return web.json_response({"answered": True})
+
+    client = EtcdClient(list, ssl.create_default_context())
+    async with RawTestServer(stall_request) as stalled, RawTestServer(answer_request) as healthy:
+        stalled_url, healthy_url = (f"http://127.0.0.1:{s.port}" for s in (stalled, healthy))
+        calls = [client.post_request(stalled_url, "kv/txn", {}, 600) for _ in range(100)]
+        stalled_calls = asyncio.gather(*calls, return_exceptions=True)
+        try:
+            for _ in calls:
+                await stalled_requests.acquire()
+            assert await client.post_request(healthy_url, "kv/txn", {}) == {"answered": True}
+        finally:
+            await client.close()
+            await stalled_calls
 
 
 async def test_paused_member_does_not_block_and_a_minority_refuses(create_cluster):

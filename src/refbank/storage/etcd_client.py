@@ -45,7 +45,10 @@ class EtcdClient:
         """Send one request to one member, which refuses it at once if it has no leader."""
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context, keepalive_timeout=60),
+                # With a shared limit, one unresponsive member could occupy every connection.
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context, keepalive_timeout=60, limit=0, limit_per_host=100
+                ),
                 headers={"Grpc-Metadata-hasleader": "true"},
                 timeout=aiohttp.ClientTimeout(total=None, connect=_CONNECT_TIMEOUT_SECONDS),
             )

@@ -24,6 +24,7 @@ from refbank.testing.fleet.workloads import load_workload
 
 CLUSTER_SIZE = 5
 LOAD_FRACTION = 0.7
+PHASE_NAMES = ("publication", "overload", "failures")
 RATE_STEP = 1.15
 SWAP_SECONDS = 2.0  # counted as part of a publication, after its commit
 
@@ -90,8 +91,7 @@ class Phases:
                 return peak_rate
             rate *= RATE_STEP
 
-    def measure_publication(self, rate):
-        _, quiet = self.run_load("quiet", rate, 20)
+    def measure_publication(self, rate, quiet):
         recording, report = self.run_load(
             "merging", rate, 60, upload_station_count=1, checked_patch_count=2048
         )
@@ -153,6 +153,7 @@ def main():
     add_bank_options(parser)
     parser.add_argument("--part-type-count", type=int, default=2)
     parser.add_argument("--cores-per-node", type=int, default=2)
+    parser.add_argument("--phases", nargs="+", choices=PHASE_NAMES, default=PHASE_NAMES)
     options = parser.parse_args()
     cores, size = sorted(os.sched_getaffinity(0)), options.cores_per_node
     server_core_count = CLUSTER_SIZE * size
@@ -186,10 +187,14 @@ def main():
             phases.run_load("placement", 0.4 * estimated_rate, 10, warmup_seconds=30)
             peak_rate = phases.find_peak(0.6 * estimated_rate)
             print(f"peak: {peak_rate:.0f} parts/s")
-            phases.measure_publication(LOAD_FRACTION * peak_rate)
-            phases.measure_memory()
-            phases.measure_overload(peak_rate)
-            phases.measure_failures(LOAD_FRACTION * peak_rate)
+            _, quiet = phases.run_load("quiet", LOAD_FRACTION * peak_rate, 20)
+            if "publication" in options.phases:
+                phases.measure_publication(LOAD_FRACTION * peak_rate, quiet)
+                phases.measure_memory()
+            if "overload" in options.phases:
+                phases.measure_overload(peak_rate)
+            if "failures" in options.phases:
+                phases.measure_failures(LOAD_FRACTION * peak_rate)
     sys.exit(1 if phases.violation_count else 0)
 
 

@@ -62,7 +62,7 @@ def test_upper_bounds_exclude_farther_rows(cluster):
 @pytest.mark.parametrize(
     ("header", "body", "code"),
     [
-        (b"", b"", "invalid_input"),
+        (b"", BANK.tobytes(), "invalid_input"),
         (b"\xff{", BANK.tobytes(), "invalid_input"),
         (HEADER, BANK.tobytes()[:-1], "invalid_input"),
         (HEADER, (BANK * np.nan).tobytes(), "invalid_input"),
@@ -78,6 +78,12 @@ def test_refusal_leaves_the_connection_usable(cluster, header, body, code):
     with open_stream(cluster) as stream:
         assert exchange_frames(stream, header, body)[0]["error"]["code"] == code
         assert exchange_frames(stream, HEADER, BANK.tobytes())[1][:32] == bytes(32)
+
+
+def test_empty_frame_reports_the_backlog(cluster):
+    with open_stream(cluster) as stream:
+        assert exchange_frames(stream, b"", b"") == ({"backlog_seconds": 0, "is_full": False}, b"")
+        assert exchange_frames(stream, HEADER, BANK.tobytes())[0]["seconds"] > 0
 
 
 def test_oversized_frame_is_refused_before_its_body(cluster):

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from refbank.client.failover import NodeHealth, race_nodes, retry_until_timeout
+from refbank.concurrency import cancel_tasks
 from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
@@ -112,9 +113,7 @@ class Connection:
         )
 
     async def close(self) -> None:
-        for probe in self._probes.values():
-            probe.cancel()
-        await asyncio.gather(*self._probes.values(), return_exceptions=True)
+        await cancel_tasks(self._probes.values())
         await self.transport.close()
 
     async def request_bytes(

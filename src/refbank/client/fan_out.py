@@ -10,8 +10,9 @@ import msgspec
 import numpy as np
 
 from refbank.client.failover import NodeHealth, race_nodes
+from refbank.client.queue_probes import QueueProber
 from refbank.concurrency import gather_or_cancel
-from refbank.errors import UnavailableError
+from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.messages import Route
 from refbank.protocol.routing import Router
@@ -48,8 +49,8 @@ async def request_shard_scores(
     request: ShardRequest,
     patches: Vectors,
     upper_bounds: Distances | None = None,
-) -> tuple[ScoreResult, float]:
-    """Return one node's scores and its utilization."""
+) -> tuple[ScoreResult, ShardReply]:
+    """Return one node's scores and the header that came with them."""
     body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
     if upper_bounds is not None:
         body.append(upper_bounds.tobytes())
@@ -61,7 +62,7 @@ async def request_shard_scores(
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
     result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))
-    return result, reply.utilization
+    return result, reply
 
 
 class FanOut:
@@ -77,6 +78,10 @@ class FanOut:
         self._transport, self._health, self._routes, self._site = transport, health, routes, site
         self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
         self._routing: tuple[Manifest, Router] | None = None
+        self._prober = QueueProber(transport, health)
+
+    async def close(self) -> None:
+        await self._prober.close()
 
     async def score_patches(self, patches: Vectors, query: ScoreQuery) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
@@ -132,18 +137,28 @@ class FanOut:
             has_bounds=upper_bounds is not None,
         )
         part_count = max(1.0, len(patches) / PATCHES_PER_PART)
+        first_url = None
+        if self._prober.is_active:
+            first_url = await self._prober.select_url(self._list_urls(shards))
+
+        def list_urls() -> list[str]:
+            return sorted(self._list_urls(shards), key=lambda url: url != first_url)
 
         async def request_scores(url: str) -> ScoreResult:
             started_at = time.monotonic()
             try:
-                result, utilization = await request_shard_scores(
+                result, reply = await request_shard_scores(
                     self._transport, url, request, patches, upper_bounds
                 )
-            except UnavailableError:
+            except UnavailableError as error:
+                if isinstance(error, OverloadedError):
+                    self._prober.record_overload()
                 self._routes.request_refresh()
                 raise
-            self._health.record_utilization(url, utilization)
-            seconds = (time.monotonic() - started_at) / part_count
+            self._health.record_utilization(url, reply.utilization)
+            latency_seconds = time.monotonic() - started_at
+            self._prober.record_answer(latency_seconds, reply.seconds)
+            seconds = latency_seconds / part_count
             # Rises faster than it falls, so that hedging stops when every replica is slow.
             step = 0.3 if seconds > self._part_seconds else 0.05
             self._part_seconds += step * (seconds - self._part_seconds)
@@ -153,9 +168,7 @@ class FanOut:
             await asyncio.sleep(max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count))
             self._routes.request_refresh()
 
-        return await race_nodes(
-            self._health, lambda: self._list_urls(shards), request_scores, wait_until_late
-        )
+        return await race_nodes(self._health, list_urls, request_scores, wait_until_late)
 
     async def _load_routing(self, version: int) -> tuple[Manifest, Router]:
         routing = self._routing

@@ -12,6 +12,7 @@ import numpy as np
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.client.failover import retry_until_timeout
 from refbank.client.fan_out import PATCHES_PER_PART, FanOut
+from refbank.concurrency import cancel_tasks
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
@@ -56,8 +57,8 @@ class Scorer:
 
     async def close(self) -> None:
         if self._refresh_task is not None:
-            self._refresh_task.cancel()
-            await asyncio.wait([self._refresh_task])
+            await cancel_tasks([self._refresh_task])
+        await self._fan_out.close()
 
     async def _refresh_route(self) -> None:
         self._refreshed_at = time.monotonic()

@@ -65,7 +65,7 @@ class ShardScoreApi:
             if stream.transport.get_write_buffer_size() or size > _MAX_BODY_BYTES:
                 stream.transport.abort()
                 return False
-            if size > self._free_bytes or self._scoring.executor.is_full:
+            if size > self._free_bytes or (size and self._scoring.executor.is_full):
                 return False
             reserved_bytes, self._free_bytes = size, self._free_bytes - size
             loop = asyncio.get_running_loop()
@@ -77,6 +77,9 @@ class ShardScoreApi:
             started_at, status = time.perf_counter(), 200
             if timer is not None:
                 timer.cancel()
+            if frame is not None and not (frame.header or frame.body):
+                stream.write_frame(msgspec.json.encode(self._scoring.executor.describe_queue()))
+                return
             try:
                 reply, body = await self._score_frame(frame, credential)
                 stream.write_frame(msgspec.json.encode(reply), body)
@@ -91,6 +94,7 @@ class ShardScoreApi:
     async def _score_frame(
         self, frame: Frame | None, credential: Credential
     ) -> tuple[ShardReply, list[bytes]]:
+        started_at = time.perf_counter()
         self._node.check_revocation(credential)
         self._node.check_readiness()
         if frame is None:
@@ -123,6 +127,10 @@ class ShardScoreApi:
             convert_to_rows(patches, name="patches", allow_empty=True),
             bounds,
         )
-        utilization = self._scoring.executor.get_utilization()
-        reply = ShardReply(version=result.version, digest=result.digest, utilization=utilization)
+        reply = ShardReply(
+            version=result.version,
+            digest=result.digest,
+            utilization=self._scoring.executor.get_utilization(),
+            seconds=time.perf_counter() - started_at,
+        )
         return reply, [result.distances.tobytes(), result.vector_ids.tobytes()]

@@ -9,11 +9,14 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from refbank.errors import OverloadedError
+from refbank.protocol.scores import ProbeReply
 from refbank.search import ExactIndex, search_indexes
 from refbank.vectors import Distances, VectorIds, Vectors
 
 # Long enough for cameras that trigger together; a longer wait is worth less than a refusal.
-MAX_QUEUE_SECONDS = 0.25
+MAX_QUEUE_SECONDS = 0.3
+# Lower, so that a part that follows a probe is seldom refused after it has been sent.
+_MAX_PROBED_QUEUE_SECONDS = 0.25
 _THREAD_SLICE_SECONDS = 0.025  # a longer search is split over idle threads
 _INITIAL_SECONDS_PER_PATCH = 2e-5
 _UTILIZATION_WINDOW_SECONDS = 1.0
@@ -35,11 +38,21 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
-    @property
-    def is_full(self) -> bool:
+    def _exceeds_backlog(self, seconds: float) -> bool:
         return (
             self._claimed_thread_count >= 2 * self.thread_count
-            and self._pending_seconds > MAX_QUEUE_SECONDS * self.thread_count
+            and self._pending_seconds > seconds * self.thread_count
+        )
+
+    @property
+    def is_full(self) -> bool:
+        return self._exceeds_backlog(MAX_QUEUE_SECONDS)
+
+    def describe_queue(self) -> ProbeReply:
+        pending_seconds = self._pending_seconds if self._claimed_thread_count else 0.0
+        return ProbeReply(
+            backlog_seconds=pending_seconds / self.thread_count,
+            is_full=self._exceeds_backlog(_MAX_PROBED_QUEUE_SECONDS),
         )
 
     async def search_patches(

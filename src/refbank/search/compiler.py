@@ -11,6 +11,8 @@ from typing import Any
 from numba import config, njit
 from numba.core.codegen import get_host_cpu_features
 
+from refbank.search.kernel_cache import KernelCacheFiles
+
 Kernel = Callable[..., Any]
 
 # NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override the host's CPU.
@@ -44,6 +46,11 @@ def compile_cached(function: Kernel, **options: Any) -> Kernel:
     dispatcher = njit(nogil=True, **options)(function)
     with suppress(RuntimeError):  # No cache directory is writable, so each process compiles.
         dispatcher.enable_caching()
+        dispatcher._cache._cache_file = KernelCacheFiles(
+            Path(dispatcher.stats.cache_path),
+            function.__qualname__,
+            Path(function.__code__.co_filename),
+        )
     kernel: Kernel = dispatcher
     return kernel
 

@@ -1,4 +1,5 @@
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -75,3 +76,38 @@ def test_losing_a_node_moves_only_its_replicas():
     for name, assignment in before.items():
         assert assignment.keys() - after[name].keys() <= {hosts[0].member}
         assert count_replicas(after[name]) == 2
+
+
+def load_plan(hosts, plan):
+    return [
+        replace(h, loaded_counts={n: len(a[h.member]) for n, a in plan.items() if h.member in a})
+        for h in hosts
+    ]
+
+
+def list_replicas(plan):
+    return {(name, member) for name, assignment in plan.items() for member in assignment}
+
+
+def test_replicas_of_a_lost_node_displace_no_others_when_memory_is_tight():
+    hosts, demands = create_hosts(24, 8 * GIB), [create_demand(f"p{i}") for i in range(30)]
+    before = plan_placement(hosts, demands)
+    for lost in hosts:
+        after = plan_placement(load_plan([h for h in hosts if h != lost], before), demands)
+        assert {m for _, m in list_replicas(before) - list_replicas(after)} <= {lost.member}
+        assert set(map(count_replicas, after.values())) == {2}
+
+
+def test_new_node_takes_over_loaded_replicas():
+    hosts, demands = create_hosts(24, 8 * GIB), [create_demand(f"p{i}") for i in range(30)]
+    after = plan_placement(load_plan(hosts, plan_placement(hosts[4:], demands)), demands)
+    assert {member for _, member in list_replicas(after)} & {host.member for host in hosts[:4]}
+
+
+def test_rising_load_only_adds_replicas():
+    hosts, plan = create_hosts(28, 8 * GIB), {}
+    for core_count in (0, 1, 2, 3, 4):
+        demands = [create_demand(f"p{index}", core_count / (index + 1)) for index in range(30)]
+        previous, plan = plan, plan_placement(load_plan(hosts, plan), demands)
+        assert list_replicas(previous) <= list_replicas(plan)
+    assert count_replicas(plan["p0"]) >= 5

@@ -44,7 +44,13 @@ class Placement:
         # A node that cannot load new versions serves its old ones until others have taken over.
         loading = {member: state for member, state in states.items() if state.can_load}
         hosts = [
-            Host(m, s.core_count, s.shard_memory_bytes) for m, s in (loading or states).items()
+            Host(
+                m,
+                s.core_count,
+                s.shard_memory_bytes,
+                {name: len(loaded.shards) for name, loaded in s.loaded.items()},
+            )
+            for m, s in (loading or states).items()
         ]
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts

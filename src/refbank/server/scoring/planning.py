@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import math
+import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.peers import rank_members
@@ -13,8 +13,10 @@ from refbank.server.cluster.peers import rank_members
 Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
-# One part type takes at most this share of a replica's cores, also after losing one replica.
-_REPLICA_UTILIZATION = 0.3
+# Of a node's cores, for searches. TLS and the network take about as much again, and the failure of
+# a part type's other replica doubles both.
+_MAX_UTILIZATION = 0.2
+_MIN_UTILIZATION = 0.05  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, by default half of its memory.
 _MAX_OVERCOMMIT = 1.6
 
@@ -24,6 +26,7 @@ class Host:
     member: Member
     core_count: int
     memory_bytes: int
+    loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, by part type
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,10 @@ class Demand:
     core_count: float  # in use for scoring
 
     @property
+    def name(self) -> str:
+        return self.part_type.name
+
+    @property
     def shard_bytes(self) -> int:
         # Rounded up to a power of two, so that a growing bank seldom moves.
         row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
@@ -40,50 +47,53 @@ class Demand:
         return total_bytes // self.part_type.shard_count + 1
 
 
-def _count_replicas(demand: Demand, hosts: Sequence[Host]) -> int:
-    mean_core_count = sum(host.core_count for host in hosts) / len(hosts)
-    needed = math.ceil(demand.core_count / (_REPLICA_UTILIZATION * mean_core_count)) + 1
-    return min(max(needed, demand.part_type.settings.replica_count), len(hosts))
+class _Planner:
+    def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
+        self._hosts, self._demands = {host.member: host for host in hosts}, demands
+        self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
+        self._used_bytes: Counter[Member] = Counter()
+        self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
+        # Loaded replicas keep their memory. Otherwise those of a lost node would displace them.
+        self._reserved_bytes: dict[Member, dict[str, int]] = {member: {} for member in self._hosts}
+        for demand in demands:
+            name = demand.name
+            holders = rank_members((h.member for h in hosts if name in h.loaded_counts), name)
+            for member in holders[: demand.part_type.settings.replica_count]:
+                shard_count = self._hosts[member].loaded_counts[name]
+                self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
 
+    def release_reservations(self) -> None:
+        for reserved_bytes in self._reserved_bytes.values():
+            reserved_bytes.clear()
 
-def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[str, Assignment]:
-    """Place replicas by rendezvous hashing with bounded memory and load.
-
-    The shards of one replica share a node if they fit, because a query then crosses the network
-    once. Every part type gets two replicas before any gets more; the busiest gets more first.
-    """
-    plan: dict[str, Assignment] = {demand.part_type.name: {} for demand in demands}
-    if not hosts:
-        return plan
-    # If the full banks fit, they get their room from the start, and never move as they grow.
-    full_demands = [replace(demand, row_count=demand.part_type.capacity) for demand in demands]
-    full_bytes = [demand.shard_bytes * demand.part_type.shard_count for demand in full_demands]
-    memory_bytes = [host.memory_bytes for host in hosts]
-    if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
-        demands = full_demands
-    by_member = {host.member: host for host in hosts}
-    used_bytes: Counter[Member] = Counter()
-    used_cores = dict.fromkeys(by_member, 0.0)
-    mean_utilization = sum(d.core_count for d in demands) / sum(h.core_count for h in hosts)
-    max_utilization = max(1.25 * mean_utilization, _REPLICA_UTILIZATION)
-
-    def place_replica(demand: Demand, replica_count: int, overcommit: float) -> bool:
-        part_type, assignment = demand.part_type, plan[demand.part_type.name]
-        cores = demand.core_count / replica_count
+    def place_replica(
+        self, demand: Demand, members: Sequence[Member] | None = None, overcommit: float = 1.0
+    ) -> bool:
+        """Add a replica of every shard on the first of `members` with room, or change nothing."""
+        part_type, assignment = demand.part_type, self.plan[demand.name]
         limit = part_type.settings.max_shards_per_node or part_type.shard_count
+        shard_bytes = demand.shard_bytes
 
         def count_free_shards(member: Member) -> int:
-            free_bytes = by_member[member].memory_bytes * overcommit - used_bytes[member]
-            return max(int(free_bytes // demand.shard_bytes), 0)
+            free_bytes = self._hosts[member].memory_bytes * overcommit - self._used_bytes[member]
+            free_bytes -= sum(
+                v for k, v in self._reserved_bytes[member].items() if k != demand.name
+            )
+            return max(int(free_bytes // shard_bytes), 0)
 
         remaining = list(range(part_type.shard_count))
         additions: Assignment = {}
-        candidates = sorted(
-            rank_members(by_member, part_type.name),
+        members = self._rankings[demand.name] if members is None else members
+        sufficient = (
+            member
+            for member in members
+            if member not in assignment and min(limit, count_free_shards(member)) >= len(remaining)
+        )
+        candidates = list(itertools.islice(sufficient, 1)) or sorted(
+            members,
             key=lambda member: (
                 len(assignment.get(member, ())),
                 count_free_shards(member) < min(limit, part_type.shard_count),
-                max((used_cores[member] + cores) / by_member[member].core_count, max_utilization),
             ),
         )
         for member in candidates:
@@ -91,7 +101,7 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
             if shards := tuple(absent[: min(limit, count_free_shards(member))]):
                 additions[member] = shards
                 remaining = [shard for shard in remaining if shard not in shards]
-        if remaining and limit < part_type.shard_count and len(additions) == len(hosts):
+        if remaining and limit < part_type.shard_count and len(additions) == len(self._hosts):
             # Too few nodes for `max_shards_per_node`: availability comes first.
             for shard in list(remaining):
                 for member in sorted(candidates, key=lambda member: len(additions[member])):
@@ -104,17 +114,79 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
             return False
         for member, shards in additions.items():
             assignment[member] = tuple(sorted(assignment.get(member, ()) + shards))
-            used_bytes[member] += len(shards) * demand.shard_bytes
-            used_cores[member] += cores * len(shards) / part_type.shard_count
+            self._used_bytes[member] += len(shards) * shard_bytes
+            self._reserved_bytes[member].pop(demand.name, None)
         return True
 
+    def _get_cores_per_shard(self, demand: Demand) -> float:
+        return demand.core_count / max(sum(map(len, self.plan[demand.name].values())), 1)
+
+    def _compute_utilizations(self) -> dict[Member, float]:
+        utilizations = dict.fromkeys(self._hosts, 0.0)
+        for demand in self._demands:
+            cores = self._get_cores_per_shard(demand)
+            for member, shards in self.plan[demand.name].items():
+                utilizations[member] += cores * len(shards) / self._hosts[member].core_count
+        return utilizations
+
+    def add_replicas_for_load(self) -> None:
+        """While a node is too busy, replicate the part type that takes the most of it."""
+        demands = [demand for demand in self._demands if demand.core_count]
+        utilizations = self._compute_utilizations()
+        while demands:
+            demand = max(demands, key=self._get_cores_per_replica)
+            if self._add_replica_if_busy(demand, utilizations):
+                utilizations = self._compute_utilizations()
+            else:
+                demands.remove(demand)
+
+    def _get_cores_per_replica(self, demand: Demand) -> float:
+        return self._get_cores_per_shard(demand) * demand.part_type.shard_count
+
+    def _add_replica_if_busy(self, demand: Demand, utilizations: Mapping[Member, float]) -> bool:
+        assignment, cores = self.plan[demand.name], self._get_cores_per_replica(demand)
+        relieved = [m for m in assignment if cores / self._hosts[m].core_count > _MIN_UTILIZATION]
+        highest = max((utilizations[member] for member in relieved), default=0.0)
+        if highest <= _MAX_UTILIZATION:
+            return False
+        added_cores = 1 / (1 / cores + 1 / demand.core_count)
+        expected = {
+            member: utilizations[member] + added_cores / self._hosts[member].core_count
+            for member in self._rankings[demand.name]
+        }
+        holders = {m for m, host in self._hosts.items() if demand.name in host.loaded_counts}
+        members = sorted(
+            (member for member in expected if member in holders or expected[member] < highest),
+            key=lambda member: (member not in holders, max(expected[member], _MAX_UTILIZATION)),
+        )
+        return self.place_replica(demand, members)
+
+
+def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[str, Assignment]:
+    """Place the configured replicas by rendezvous hashing, then more wherever a node is busy.
+
+    The shards of one replica share a node if they fit, because a query then crosses the network
+    once. Load only adds replicas: moving a bank costs gigabytes, just when the nodes are busiest.
+    """
+    if not hosts:
+        return {demand.name: {} for demand in demands}
+    # If the full banks fit, they get their room from the start, and never move as they grow.
+    full_demands = [replace(demand, row_count=demand.part_type.capacity) for demand in demands]
+    full_bytes = [demand.shard_bytes * demand.part_type.shard_count for demand in full_demands]
+    memory_bytes = [host.memory_bytes for host in hosts]
+    if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
+        demands = full_demands
+    planner = _Planner(hosts, demands)
     requests = [
-        (min(index, 2), -demand.core_count / (index + 1), demand.part_type.name, count, demand)
+        (index, demand)
         for demand in demands
-        for count in [_count_replicas(demand, hosts)]
-        for index in range(count)
+        for index in range(min(demand.part_type.settings.replica_count, len(hosts)))
     ]
-    for round_index, _, _, count, demand in sorted(requests, key=lambda request: request[:3]):
-        if not place_replica(demand, count, 1.0) and round_index == 0:
-            place_replica(demand, count, _MAX_OVERCOMMIT)
-    return plan
+    for index, demand in sorted(requests, key=lambda request: request[0]):
+        if planner.place_replica(demand):
+            continue
+        planner.release_reservations()
+        if not planner.place_replica(demand) and index == 0:
+            planner.place_replica(demand, overcommit=_MAX_OVERCOMMIT)
+    planner.add_replicas_for_load()
+    return planner.plan

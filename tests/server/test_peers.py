@@ -1,4 +1,6 @@
 import asyncio
+from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -6,7 +8,8 @@ import pytest
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.cluster.catalog import Catalog
-from refbank.server.cluster.peers import Heartbeat, NodeState, Peers
+from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT
+from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, NodeState, Peers
 
 OWN = Member(node_id="own", url="http://own")
 VOTER = Member(node_id="voter", url="http://voter")
@@ -14,7 +17,9 @@ SCORER = Member(node_id="scorer", url="http://scorer", group=None, voting=False)
 
 
 def create_state(member, boot_id="first"):
-    fields = {field.name: 1 for field in msgspec.structs.fields(NodeState)}
+    fields = {
+        field.name: True if field.type is bool else 1 for field in msgspec.structs.fields(NodeState)
+    }
     return NodeState(**fields | {"node_id": member.node_id, "boot_id": boot_id, "loaded": {}})
 
 
@@ -42,3 +47,82 @@ def test_call_is_abandoned_when_a_live_peer_has_restarted(peers):
     receive_heartbeat(peers, create_state(SCORER))
     with pytest.raises(NodeUnreachableError, match="restarted"):
         asyncio.run(peers.watch_call(SCORER, wait_for_lost_reply()))
+
+
+class SimulatedNetwork:
+    """Three voters and 197 other nodes, with a simulated clock."""
+
+    def __init__(self, directory):
+        self.now, self.isolated_ids, self.request_counts = 100.0, set(), Counter()
+        self.members = [
+            Member(
+                node_id=f"n{index}",
+                url=f"n{index}",
+                voting=index < 3,
+                group="main" if index < 3 else None,
+                site="plant" if index >= 197 else "main",
+            )
+            for index in range(200)
+        ]
+        catalog = Catalog(directory / "catalog", self.members)
+        self.nodes = {m.node_id: self._create_peers(m, catalog) for m in self.members}
+        self.stopped_ids = set()
+
+    def _create_peers(self, member, catalog):
+        async def request_json(url, method, path, reply_type, *, message, timeout_seconds):
+            if url in self.stopped_ids or len({url, member.node_id} & self.isolated_ids) == 1:
+                raise NodeUnreachableError(url)
+            self.request_counts[url] += 1
+            reply = self.nodes[url].answer_heartbeat(message)
+            return msgspec.json.decode(msgspec.json.encode(reply), type=reply_type)
+
+        state = create_state(member)
+        return Peers(member, catalog, SimpleNamespace(request_json=request_json), lambda: state)
+
+    def run_rounds(self, count):
+        async def send_heartbeats():
+            for node_id, peers in self.nodes.items():
+                if node_id not in self.stopped_ids:
+                    await peers.send_heartbeats()
+                    await asyncio.sleep(0)
+
+        for _ in range(count):
+            self.now += HEARTBEAT_INTERVAL_SECONDS
+            self.request_counts.clear()
+            asyncio.run(send_heartbeats())
+
+    def list_live_ids(self, observer_id):
+        return {m.node_id for m in self.members if self.nodes[observer_id].get_state(m)}
+
+
+@pytest.fixture
+def network(tmp_path, monkeypatch):
+    network = SimulatedNetwork(tmp_path)
+    clock = SimpleNamespace(monotonic=lambda: network.now)
+    monkeypatch.setattr("refbank.server.cluster.peers.time", clock)
+    network.run_rounds(10)
+    return network
+
+
+def test_no_node_of_a_large_cluster_answers_more_than_its_children(network):
+    assert max(network.request_counts.values()) <= MAX_CHILD_COUNT + 2
+    assert all(network.list_live_ids(node_id) == network.nodes.keys() for node_id in network.nodes)
+
+
+@pytest.mark.parametrize("stopped_ids", [{"n0"}, {"n3"}, {"n3", "n4"}, {"n0", "n1", "n19", "n199"}])
+def test_stopped_nodes_are_detected_and_never_hide_others(network, stopped_ids):
+    network.stopped_ids, running_ids = stopped_ids, network.nodes.keys() - stopped_ids
+    for _ in range(10):
+        network.run_rounds(1)
+        assert all(network.list_live_ids(node_id) >= running_ids for node_id in running_ids)
+    assert all(network.list_live_ids(node_id) == running_ids for node_id in running_ids)
+
+
+def test_isolated_plant_sees_its_own_nodes_and_rejoins(network):
+    network.isolated_ids = {"n197", "n198", "n199"}
+    network.run_rounds(10)
+    assert network.list_live_ids("n199") == network.isolated_ids
+    assert network.list_live_ids("n100") == network.nodes.keys() - network.isolated_ids
+    network.isolated_ids = set()
+    network.run_rounds(6)
+    assert network.list_live_ids("n199") == network.list_live_ids("n100") == network.nodes.keys()

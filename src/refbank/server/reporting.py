@@ -21,6 +21,7 @@ from refbank.server.scoring.statistics import ScoringLoad
 
 _REPORT_TIMEOUT_SECONDS = 2.0
 _MIN_DEMAND_CHANGE_CORES = 0.2
+_MAX_REPORTS_PER_SECOND = 10.0  # bounds the gathering node's traffic in a large cluster
 _DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
 
 
@@ -127,7 +128,8 @@ class Reporter:
             return
         pools, now = self._scoring.placement.get_pools(), time.monotonic()
         measured: defaultdict[tuple[str, str], float] = defaultdict(float)
-        for member, report in (await self._gather_reports(with_processes=False)).items():
+        reports = await self._gather_reports(with_processes=False)
+        for member, report in reports.items():
             for name, load in report.loads.items():
                 measured[name, pools[member]] += load.core_count
         changes: dict[str, dict[str, float]] = {}
@@ -146,3 +148,4 @@ class Reporter:
             keys.DEMANDS + n: msgspec.json.encode(v) for n, v in list(changes.items())[:64]
         }:
             await self._coordinator.write_catalog({}, puts)
+        await asyncio.sleep(sum(member.scoring for member in reports) / _MAX_REPORTS_PER_SECOND)

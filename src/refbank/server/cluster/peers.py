@@ -1,8 +1,9 @@
 """Heartbeats: liveness, loaded shards and catalog changes travel here, without a quorum.
 
-A node exchanges heartbeats with the voting nodes and its storage group. One voting node relays
-the state of all others, as changes only, so that traffic per node stays flat as the cluster grows.
-A node that reaches no voting node contacts the other nodes of its site instead.
+A node exchanges heartbeats with its storage group and with its parents in a tree whose roots are
+the voting nodes. It reports the states of its descendants to each parent, and one parent relays
+those of all nodes to it. Only changes are sent, so traffic per node stays flat in a large cluster.
+A node that lacks a parent also contacts the voting nodes, and one that reaches none, its site.
 """
 
 from __future__ import annotations
@@ -10,7 +11,6 @@ from __future__ import annotations
 import asyncio
 import functools
 import logging
-import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
@@ -22,12 +22,21 @@ from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
+from refbank.server.cluster.heartbeat_tree import (
+    INITIAL_CURSOR,
+    Cursor,
+    TableChanges,
+    TableReplica,
+    VersionedTable,
+    list_parents,
+)
 from refbank.server.concurrency import Signal, SingleFlight
 
 T = TypeVar("T")
 
 HEARTBEAT_INTERVAL_SECONDS = 0.8
 LIVENESS_TIMEOUT_SECONDS = 2.5
+_RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
 _CALL_GRACE_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
@@ -50,17 +59,19 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     loaded: dict[str, LoadedShards]
 
 
-class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
+class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     state: NodeState
     position: Position
-    relay_cursor: tuple[str, int] | None  # asks for other nodes' states
+    descendants: TableChanges[NodeState] | None = None  # sent to parents
+    relay_cursor: Cursor | None = None  # asks for the states of all nodes
 
 
-class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True):
+class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     state: NodeState
-    catalog: CatalogUpdate | None
-    relay_cursor: tuple[str, int]
-    relayed: dict[str, NodeState | None]  # None: no longer live
+    reaches_voter: bool
+    catalog: CatalogUpdate | None = None
+    descendants_cursor: Cursor | None = None
+    relayed: TableChanges[NodeState] | None = None
 
 
 def rank_members(members: Iterable[Member], key: str) -> list[Member]:
@@ -82,28 +93,36 @@ class Peers:
         self.has_completed_round = False
         self._direct: dict[str, tuple[NodeState, float]] = {}
         self._exchanges = SingleFlight()
-        # What this node relays to others: each state with the number of its last change.
-        self._incarnation, self._change_count = secrets.token_hex(8), 0
-        self._table: dict[str, tuple[NodeState | None, int]] = {}
-        # What a voting node has relayed to this one.
-        self._relay_id, self._relay_cursor = "", ("", 0)
-        self._relayed: dict[str, NodeState | None] = {}
+        self._parent_ids: set[str] = set()
+        # The parents that reach a voter, each with the cursor of its copy of `_descendants`.
+        # The first one has answered for the longest time, and is the relay.
+        self._uplinks: dict[str, Cursor] = {}
+        self._children: dict[str, TableReplica[NodeState]] = {}  # with their descendants
+        self._relayed, self._relayed_at = TableReplica[NodeState](), 0.0
+        self._descendants = VersionedTable[NodeState]()
+        self._live_states = VersionedTable[NodeState]()
 
     def _get_direct_state(self, node_id: str) -> NodeState | None:
         state, contacted_at = self._direct.get(node_id, (None, 0.0))
         return state if time.monotonic() - contacted_at < LIVENESS_TIMEOUT_SECONDS else None
 
     def _is_direct_peer(self, member: Member) -> bool:
-        return member.group is not None and (member.voting or member.group == self.member.group)
+        """Return whether `member` is live only if it answers this node's own heartbeats."""
+        is_in_group = member.group is not None and member.group == self.member.group
+        return is_in_group or member.node_id in self._parent_ids
+
+    @property
+    def _reaches_voter(self) -> bool:
+        return self.member.voting or any(map(self._get_direct_state, self._uplinks))
 
     def get_state(self, member: Member) -> NodeState | None:
         """Return the state of `member`, or None if it is not live."""
         if member.node_id == self.member.node_id:
             return self._get_own_state()
         state = self._get_direct_state(member.node_id)
-        if state or self._is_direct_peer(member) or not self._get_direct_state(self._relay_id):
+        if state or self._is_direct_peer(member):
             return state
-        return self._relayed.get(member.node_id)
+        return self._live_states.values.get(member.node_id)
 
     def list_admitted(self, members: Iterable[Member]) -> list[Member]:
         return [m for m in members if (state := self.get_state(m)) and state.admitted]
@@ -113,42 +132,54 @@ class Peers:
         return [m for m in members if (s := self.get_state(m)) and s.admitted and s.can_write]
 
     def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        state, sender = heartbeat.state, self._catalog.members.get(heartbeat.state.node_id)
+        state, node_id = heartbeat.state, heartbeat.state.node_id
+        sender, previous = self._catalog.members.get(node_id), self._get_direct_state(node_id)
         if sender is None or not self._is_direct_peer(sender):
-            self._record_state(state, time.monotonic())
-        elif self._get_direct_state(state.node_id):
+            self._direct[node_id] = (state, time.monotonic())
+        elif previous:
             # Only a reply shows that this node can call the peer, so its liveness is unchanged.
-            self._record_state(state, self._direct[state.node_id][1])
-        relayed = {}
-        if heartbeat.relay_cursor is not None:
-            incarnation, count = heartbeat.relay_cursor
-            count = count if incarnation == self._incarnation else 0
-            relayed = {key: state for key, (state, number) in self._table.items() if number > count}
+            self._direct[node_id] = (state, self._direct[node_id][1])
+        if heartbeat.descendants is None:
+            self._children.pop(node_id, None)
+        else:
+            self._children.setdefault(node_id, TableReplica()).apply_changes(heartbeat.descendants)
+        if state != previous or (heartbeat.descendants and heartbeat.descendants.values):
+            self._update_tables()
+        cursor = heartbeat.relay_cursor
         return HeartbeatReply(
             state=self._get_own_state(),
+            reaches_voter=self._reaches_voter,
             catalog=self._catalog.create_update(heartbeat.position),
-            relay_cursor=(self._incarnation, self._change_count),
-            relayed=relayed,
+            descendants_cursor=self._children[node_id].cursor if heartbeat.descendants else None,
+            relayed=self._live_states.list_changes(cursor) if cursor else None,
         )
 
-    def _record_state(self, state: NodeState, contacted_at: float) -> None:
-        self._direct[state.node_id] = (state, contacted_at)
-        self._update_table(state.node_id, state)
+    def _update_tables(self) -> None:
+        direct = {key: state for key in self._direct if (state := self._get_direct_state(key))}
+        descendants: dict[str, NodeState] = {}
+        for node_id, replica in self._children.items():
+            if node_id in direct:
+                descendants |= replica.values
+        descendants |= {node_id: direct[node_id] for node_id in self._children.keys() & direct}
+        if self._descendants.replace_values(descendants) and not self.member.voting:
+            self.own_state_changed.notify()
+        has_relay = time.monotonic() - self._relayed_at < _RELAY_TIMEOUT_SECONDS
+        states = (self._relayed.values if has_relay else {}) | descendants | direct
+        for node_id in states.keys() ^ self._live_states.values.keys():
+            logger.info("node %s is %s", node_id, "live" if node_id in states else "unreachable")
+        self._live_states.replace_values(states)
 
-    def _update_table(self, node_id: str, state: NodeState | None) -> None:
-        previous = self._table.get(node_id, (None, 0))[0]
-        if previous != state:
-            self._change_count += 1
-            self._table[node_id] = (state, self._change_count)
-        if (previous is None) != (state is None):
-            logger.info("node %s is %s", node_id, "live" if state else "unreachable")
+    def _is_relay(self, node_id: str) -> bool:
+        return next(iter(self._uplinks), node_id) == node_id
 
-    async def _exchange_heartbeat(self, member: Member) -> None:
-        is_relay = member.node_id == self._relay_id
+    async def _exchange_heartbeat(self, member: Member, is_uplink: bool) -> None:
+        node_id = member.node_id
+        cursor = self._uplinks.get(node_id, INITIAL_CURSOR)
         heartbeat = Heartbeat(
             state=self._get_own_state(),
             position=self._catalog.position,
-            relay_cursor=self._relay_cursor if is_relay else None,
+            descendants=self._descendants.list_changes(cursor) if is_uplink else None,
+            relay_cursor=self._relayed.cursor if is_uplink and self._is_relay(node_id) else None,
         )
         try:
             reply = await self._transport.request_json(
@@ -160,36 +191,49 @@ class Peers:
                 timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
             )
         except RefbankError:
+            self._uplinks.pop(node_id, None)
             return
-        self._record_state(reply.state, time.monotonic())
+        has_changed = reply.state != self._get_direct_state(reply.state.node_id)
+        self._direct[reply.state.node_id] = (reply.state, time.monotonic())
         self._catalog.apply_update(reply.catalog)
-        if is_relay and member.node_id == self._relay_id:
-            if reply.relay_cursor[0] != self._relay_cursor[0]:
-                self._relayed = {}
-            self._relayed.update(reply.relayed)
-            self._relay_cursor = reply.relay_cursor
+        if reply.reaches_voter and reply.descendants_cursor:
+            self._uplinks[node_id] = reply.descendants_cursor
+            if reply.relayed and self._is_relay(node_id):
+                self._relayed.apply_changes(reply.relayed)
+                self._relayed_at = time.monotonic()
+        else:
+            self._uplinks.pop(node_id, None)
+        if has_changed or (reply.relayed and reply.relayed.values):
+            self._update_tables()
+
+    def _start_exchanges(self, *, with_site: bool) -> list[asyncio.Task[None]]:
+        own, members = self.member, self._catalog.list_members()
+        self._parent_ids = {parent.node_id for parent in list_parents(members, own.node_id)}
+        uplink_ids = set() if own.voting else set(self._parent_ids)
+        if not uplink_ids <= self._uplinks.keys():
+            uplink_ids.update(voter.node_id for voter in self._catalog.list_voters())
+        self._uplinks = {key: cursor for key, cursor in self._uplinks.items() if key in uplink_ids}
+        return [
+            self._exchanges.start_task(
+                m.node_id, functools.partial(self._exchange_heartbeat, m, m.node_id in uplink_ids)
+            )
+            for m in members
+            if m.node_id != own.node_id
+            if m.node_id in uplink_ids
+            or self._is_direct_peer(m)
+            or (with_site and m.site == own.site)
+        ]
 
     async def send_heartbeats(self) -> None:
         self.member = self._catalog.members.get(self.member.node_id, self.member)
-        for node_id in self._table:
-            self._update_table(node_id, self._get_direct_state(node_id))
-        others = [m for m in self._catalog.list_members() if m.node_id != self.member.node_id]
-        voters = rank_members(self._catalog.list_voters(), self.member.node_id)
-        live_voters = [voter for voter in voters if self._get_direct_state(voter.node_id)]
-        if not self.member.voting and not self._get_direct_state(self._relay_id):
-            self._relay_id = (live_voters or voters)[0].node_id
-        is_cut_off = not live_voters and not self.member.voting
-        tasks = [
-            self._exchanges.start_task(
-                member.node_id,
-                functools.partial(self._exchange_heartbeat, member),
-            )
-            for member in others
-            if self._is_direct_peer(member) or (is_cut_off and member.site == self.member.site)
-        ]
-        if not self.has_completed_round:
-            await asyncio.gather(*tasks)
-            self.has_completed_round = True
+        self._update_tables()
+        if self.has_completed_round:
+            self._start_exchanges(with_site=not self._reaches_voter)
+            return
+        await asyncio.gather(*self._start_exchanges(with_site=False))
+        if not self._reaches_voter:
+            await asyncio.gather(*self._start_exchanges(with_site=True))
+        self.has_completed_round = True
 
     async def watch_call(self, member: Member, call: Awaitable[T]) -> T:
         """Await `call`, and abandon it when `member` stops answering heartbeats or restarts."""

@@ -13,6 +13,8 @@ from refbank.server.ledger.tail import Tail
 from refbank.storage.metadata import Record
 
 POLL_INTERVAL_SECONDS = 0.5
+_IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
+_MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
 # An acknowledgement starts a 15-minute clock. These limits leave room for one failed merge.
 _MAX_MERGE_SECONDS = 300.0
 _MAX_PENDING_SECONDS = 400.0
@@ -42,15 +44,24 @@ class Backlog:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
+        self._idle_poll_due_at = 0.0
 
     async def poll_backlog(self) -> None:
-        store, now = self._coordinator.store, time.monotonic()
-        result = await store.read_cached([keys.CATALOG_CHANGED, keys.PENDING, keys.LEASES])
-        await self._coordinator.poll_catalog(result.get_revision(keys.CATALOG_CHANGED))
+        store, now, own = self._coordinator.store, time.monotonic(), self._coordinator.peers.member
+        if not self.pending and now < self._idle_poll_due_at:
+            return
+        storage_count = sum(member.group is not None for member in self._catalog.list_members())
+        self._idle_poll_due_at = now + storage_count / _IDLE_POLLS_PER_SECOND
+        names = [name for name, p in self._catalog.part_types.items() if p.group == own.group]
+        polled_keys = [keys.PENDING, keys.LEASES]
+        if len(names) <= _MAX_POLLED_PART_TYPE_COUNT:
+            polled_keys = [prefix + name for prefix in polled_keys for name in names]
+        result = await store.read_cached([keys.CATALOG_CHANGED, *polled_keys])
+        if own.voting:  # Heartbeats carry the catalog to the other nodes.
+            await self._coordinator.poll_catalog(result.get_revision(keys.CATALOG_CHANGED))
         pending = {}
-        for name, part_type in self._catalog.part_types.items():
-            revision = result.get_revision(keys.PENDING + name)
-            if not revision or part_type.group != self._coordinator.peers.member.group:
+        for name in names:
+            if not (revision := result.get_revision(keys.PENDING + name)):
                 continue
             head, work = self._catalog.heads.get(name), self.pending.get(name)
             if work is None or work.head_version != (head.version if head else 0):
@@ -71,6 +82,7 @@ class Backlog:
     def admit_rows(self, part_type: PartType, row_count: int) -> None:
         """Raise OverloadedError if more input could make a publication miss its deadline."""
         if (work := self.pending.get(part_type.name)) is None:
+            self._idle_poll_due_at = 0.0
             return
         head = self._catalog.heads.get(part_type.name)
         if head is not None and head.merge_rows_per_second is not None:

@@ -7,8 +7,14 @@ from dataclasses import dataclass
 
 import numpy as np
 import pytest
+from hypothesis import HealthCheck, settings
 
 from refbank.protocol.ledger import Receipt
+
+# No test may depend on the machine's speed.
+settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("thorough", settings.get_profile("untimed"), max_examples=20_000)
+settings.load_profile("untimed")
 
 
 def encode_npy(array, **options):

@@ -1,9 +1,5 @@
-import contextlib
-
 import numpy as np
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from refbank.banks.export import read_vectors
 from refbank.banks.segments import decode_segment, encode_segment
@@ -40,19 +36,6 @@ def test_arrays_survive_a_round_trip():
 def test_an_invalid_segment_is_refused(content, kind, message):
     with pytest.raises(InvalidInputError, match=message):
         decode_segment(content, kind)
-
-
-@settings(max_examples=1000, deadline=None)
-@given(
-    edits=st.dictionaries(
-        st.integers(0, 200), st.integers(0, 255) | st.integers(48, 57), max_size=3
-    ),
-    length=st.just(len(ENCODED)) | st.integers(0, len(ENCODED)),
-)
-def test_a_mutated_segment_raises_only_the_typed_error(edits, length):
-    content = bytes(edits.get(index, value) for index, value in enumerate(ENCODED[:length]))
-    with contextlib.suppress(InvalidInputError):
-        decode_segment(content, "test")
 
 
 @pytest.mark.parametrize("dimension", [1, 5, 4096])

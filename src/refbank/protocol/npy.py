@@ -2,23 +2,32 @@
 
 from __future__ import annotations
 
+import ast
 import functools
 import io
 import math
-from tokenize import TokenError
-from typing import Any
+from typing import Annotated, Any
 
+import msgspec
 import numpy as np
+from msgspec import Meta
 from numpy.lib import format as npy_format
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 
 MAX_HEADER_BYTES = 4096
-_HEADER_READERS = {
-    (1, 0): npy_format.read_array_header_1_0,
-    (2, 0): npy_format.read_array_header_2_0,
-}
+_PREFIX_BYTES = {(1, 0): 10, (2, 0): 12}  # by format version
+_TypeCode = Annotated[str, Meta(pattern=r"^[<>|=]?[a-zA-Z]+\d*\Z")]
+
+
+class _Header(msgspec.Struct, forbid_unknown_fields=True):
+    """NumPy's own reader admits headers on which NumPy then divides by zero and kills the process:
+    the dtype "M8[s/0]", and the shape (-1,) with an item size of 0."""
+
+    descr: _TypeCode | list[tuple[str, _TypeCode]]
+    fortran_order: bool
+    shape: tuple[Annotated[int, Meta(ge=0, le=2**40)], ...]
 
 
 @functools.lru_cache(maxsize=256)
@@ -36,24 +45,25 @@ def encode_array(array: NDArray[Any]) -> list[bytes | memoryview]:
 
 
 @functools.lru_cache(maxsize=256)
-def _parse_header(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any], int]:
-    """Return the shape, the order, the dtype and the offset of the data."""
-    file = io.BytesIO(header)
-    return *_HEADER_READERS[npy_format.read_magic(file)](file), file.tell()
+def _parse_header(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    """Return the shape, the order and the dtype."""
+    text = header[_PREFIX_BYTES[npy_format.read_magic(io.BytesIO(header))] :].decode("latin-1")
+    fields = msgspec.convert(ast.literal_eval(text), _Header)
+    return fields.shape, fields.fortran_order, np.dtype(fields.descr)
 
 
 def decode_array(body: bytes | memoryview, name: str = "the body") -> NDArray[Any]:
     """Return a view of the array in `body`. Pickled data is refused, never executed."""
     # Bytes 8 and 9 are the header's length, after a prefix of 10 or 12 bytes.
-    size = (10 if body[6:7] == b"\x01" else 12) + int.from_bytes(body[8:10], "little")
+    offset = (10 if body[6:7] == b"\x01" else 12) + int.from_bytes(body[8:10], "little")
     try:
-        shape, fortran_order, dtype, offset = _parse_header(
-            bytes(body[: min(size, MAX_HEADER_BYTES)])
-        )
-    except (ValueError, KeyError, TypeError, SyntaxError, TokenError, RecursionError) as error:
+        if offset > min(len(body), MAX_HEADER_BYTES):
+            raise ValueError(f"found no complete header of at most {MAX_HEADER_BYTES} bytes")
+        shape, fortran_order, dtype = _parse_header(bytes(body[:offset]))
+    except Exception as error:  # `literal_eval` raises many types, even MemoryError.
         raise InvalidInputError(
             f"{name} is not a .npy array of format 1.0 or 2.0 (pickle, .npz and JSON are not "
-            f"accepted), or its header is truncated: {error!s:.200}"
+            f"accepted), or its header is truncated or invalid: {error!s:.200}"
         ) from error
     if dtype.hasobject:
         raise InvalidInputError(f"{name} holds pickled objects; expected real numbers")

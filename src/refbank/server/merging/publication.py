@@ -50,7 +50,14 @@ class Publication:
         self._version = 0  # the number that it publishes
         self._merged = Tail()
         self._draft: Manifest | None = None  # the head's manifest until the first merge
+        self._step_started_at = time.monotonic()
         self.is_committing = False
+
+    def _log_step(self, step: str, **details: int) -> None:
+        now = time.monotonic()
+        seconds, self._step_started_at = round(now - self._step_started_at, 3), now
+        fields = {"part_type": self._name, "version": self._version, "seconds": seconds, **details}
+        logger.info(step, extra={"fields": fields})
 
     @property
     def _head_version(self) -> int:
@@ -87,6 +94,7 @@ class Publication:
         while True:
             round_started_at, round_count = time.monotonic(), round_count + 1
             draft = await self._merge_tail(Tail.decode(seen.records, self._name))
+            self._log_step("built a draft")
             trigger_failpoint("publish-after-merge")
             # Shipping a draft is wasted if much more input has already arrived.
             latest = Tail.decode((await self._read_tail(hold=False)).records, self._name)
@@ -129,6 +137,7 @@ class Publication:
                 task_outputs = await services.tree_runner.run_tree(
                     archive, tree, bank_blobs, self._head_version
                 )
+        self._log_step("ran the merge tree", row_count=new.row_count)
         trigger_failpoint("publish-after-tree")
         draft: Manifest = await archive.fetcher.run_with_blobs(
             lambda: services.workers.run_function(
@@ -151,8 +160,10 @@ class Publication:
     async def _distribute_draft(self, draft: Manifest) -> None:
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
         await self._archive.replicate_blobs(digests, self._head_version, wait_for_all=True)
+        self._log_step("replicated a draft")
         trigger_failpoint("publish-after-replication")
         await self._services.placement.stage_version(draft)
+        self._log_step("staged a draft")
         trigger_failpoint("publish-after-staging")
 
     async def _commit_draft(

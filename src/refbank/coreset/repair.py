@@ -36,7 +36,7 @@ from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
 from refbank.vectors import Distances, VectorIds, Vectors
 
-# A round holds the vectors of at most max(capacity, this many) candidates in memory.
+# A round holds the vectors of at most max(capacity + 1, this many) candidates in memory.
 MIN_CANDIDATE_LIMIT = 1 << 18
 
 
@@ -182,23 +182,50 @@ class _Repair:
         return True
 
     def _insert_uncovered(self, positions: Indices, threshold: float) -> bool:
-        bank = self._bank
-        positions = positions[bank.resident.distances[positions] > threshold]
-        bank.rescore_resident(positions)
-        positions = positions[bank.resident.distances[positions] > threshold]
-        if len(positions) == 0:
+        """Insert some resident vectors at `positions`. Return False if none exceeds `threshold`."""
+        count, evicted_ids = self._free_count, np.empty(0, np.int64)
+        if count == 0:
+            # Selection only lowers distances, so no more swaps than these can be improvements.
+            distances = self._find_largest_distances(positions, threshold)
+            evicted_ids, pair_distance = self._choose_evictions(distances)
+            count, threshold = len(evicted_ids), max(threshold, self._slack * pair_distance)
+        candidates = self._select_candidates(positions, threshold)
+        if len(candidates.vector_ids) == 0:
             return False
-        if threshold == 0 and len(positions) <= self._free_count:
-            self._insert_distinct(bank.resident.select(positions))
+        if threshold == 0 and len(candidates.vector_ids) <= self._free_count:
+            self._insert_distinct(candidates)
         else:
-            limit = max(self._capacity, MIN_CANDIDATE_LIMIT)
-            positions = positions[find_largest(bank.resident.distances[positions], limit)]
-            self._insert_farthest(bank.resident.select(positions), threshold)
+            self._insert_farthest(candidates, count, threshold, evicted_ids)
+        self.round_count += 1
         return True
+
+    def _find_largest_distances(self, positions: Indices, threshold: float) -> Distances:
+        """Return the exact distances, descending, that exceed the member distance of their rank."""
+        bank, distances = self._bank, self._bank.resident.distances
+        if len(positions := positions[distances[positions] > threshold]) == 0:
+            return np.empty(0)
+        member_distances = bank.members.columns.distances
+        member_distances = member_distances[member_distances < distances[positions].max()]
+        limits = self._slack * np.sort(member_distances)[: len(positions)]
+        limits, window_size = np.maximum(limits, threshold), 0
+        while True:
+            positions = positions[np.argsort(-distances[positions], kind="stable")]
+            count = int(np.count_nonzero(distances[positions[: len(limits)]] > limits))
+            if not bank.find_stale(positions[:count]).any():
+                return distances[positions[:count]]
+            window_size = max(2 * window_size, count)
+            bank.rescore_resident(np.sort(positions[:window_size]))
+
+    def _select_candidates(self, positions: Indices, threshold: float) -> Assignments:
+        """Return the farthest vectors beyond `threshold`, with exact distances."""
+        bank, distances = self._bank, self._bank.resident.distances
+        bank.rescore_resident(positions[distances[positions] > threshold])
+        positions = positions[distances[positions] > threshold]
+        limit = max(self._capacity + 1, MIN_CANDIDATE_LIMIT)
+        return bank.resident.select(positions[find_largest(distances[positions], limit)])
 
     def _insert_distinct(self, candidates: Assignments) -> None:
         """Insert the first of each group of equal hashes. A collision only postpones the others."""
-        self.round_count += 1
         bank = self._bank
         batches = read_batches(bank.source, candidates.vector_ids)
         hashes = np.concatenate([_hash_vectors(vectors) for _, vectors in batches])
@@ -206,12 +233,14 @@ class _Repair:
         bank.swap_members(inserted, np.empty(0, np.int64))
         bank.rescore_members(bank.members.find_slots(inserted.vector_ids), bank.indexes.epoch - 1)
 
-    def _insert_farthest(self, candidates: Assignments, threshold: float) -> None:
+    def _insert_farthest(
+        self, candidates: Assignments, count: int, threshold: float, evicted_ids: VectorIds
+    ) -> None:
         bank, vector_ids = self._bank, candidates.vector_ids
         greedy = extend_greedy(
             read_all_vectors(bank.source, vector_ids),
             candidates.distances,
-            self._capacity,
+            count,
             threshold,
             thread_count=bank.thread_count,
         )
@@ -219,8 +248,9 @@ class _Repair:
         covering = greedy.covering_indices.copy()
         covering[selected] = greedy.selection_covering_indices
         covering_ids = np.where(covering >= 0, vector_ids[covering], candidates.covering_ids)
-        self._insert_prefix(
-            Assignments(vector_ids[selected], covering_ids[selected], greedy.selection_distances)
+        bank.swap_members(
+            Assignments(vector_ids[selected], covering_ids[selected], greedy.selection_distances),
+            evicted_ids[: len(selected)],
         )
         # Where the covering row is in the bank, it is the nearest: the bank is a subset of the
         # rows that the selection compared with.
@@ -231,29 +261,33 @@ class _Repair:
     def _insert_prefix(self, sequence: Assignments) -> None:
         """Insert a farthest-first sequence into the free rows, then while a swap improves."""
         self.round_count += 1
-        evicted_ids = self._choose_evictions(sequence.distances[self._free_count :])
+        evicted_ids, _ = self._choose_evictions(sequence.distances[self._free_count :])
         inserted = sequence.select(slice(self._free_count + len(evicted_ids)))
         self._bank.swap_members(inserted, evicted_ids)
 
-    def _choose_evictions(self, insertion_distances: Distances) -> VectorIds:
-        """Return one endpoint of a close pair for each leading insertion that is farther apart."""
+    def _choose_evictions(self, insertion_distances: Distances) -> tuple[VectorIds, float]:
+        """Return one endpoint of a close pair for each leading insertion that is farther apart.
+
+        The second result is the distance of the last such pair.
+        """
         bank = self._bank
         if len(insertion_distances) == 0:
-            return np.empty(0, np.int64)
+            return np.empty(0, np.int64), 0.0
         slots = find_closest_members(bank, 2 * len(insertion_distances))
         pairs = bank.members.columns.select(slots)
         evicted_ids, kept_ids = _order_endpoints(bank, pairs.vector_ids, pairs.neighbor_ids)
         evicted: dict[int, None] = {}
+        pair_distance = 0.0
         for evicted_id, kept_id, distance in zip(
             evicted_ids.tolist(), kept_ids.tolist(), pairs.distances.tolist(), strict=True
         ):
             if not insertion_distances[len(evicted)] > self._slack * distance:
                 break
             if evicted_id not in evicted and kept_id not in evicted:
-                evicted[evicted_id] = None
+                evicted[evicted_id], pair_distance = None, distance
                 if len(evicted) == len(insertion_distances):
                     break
-        return np.fromiter(evicted, np.int64)
+        return np.fromiter(evicted, np.int64), pair_distance
 
 
 def _order_endpoints(

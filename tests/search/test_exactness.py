@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from numpy.testing import assert_allclose, assert_array_equal
 
-from refbank.search import ExactIndex, clustering, compute_distances, search_indexes
-from refbank.search.workspace import BATCH_QUERIES
+from refbank.search import ExactIndex, clustering, compute_distances, query, search_indexes
+from refbank.search.workspace import BATCH_QUERIES, collect_counters
 from refbank.testing.mixture import PROFILES, Mixture
 from refbank.vectors import MAX_MAGNITUDE
 
@@ -31,10 +31,12 @@ def create_patches(rng, rows, count):
 
 
 @pytest.fixture(autouse=True, scope="module")
-def enable_planes_for_small_banks():
+def enable_planes_and_homes_for_small_banks():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(clustering, "MIN_PLANE_ROWS", 4000)
         patch.setattr(clustering, "MAX_PLANE_SURVIVAL", 2)
+        patch.setattr(query, "MIN_HOME_CELLS", 2)
+        patch.setattr(query, "MIN_HOME_QUERIES", 20)
         yield
 
 
@@ -95,7 +97,9 @@ def test_search_equals_brute_force(
     ):
         assert_array_equal(actual_array, expected_array)
     # A bound equal to the answer leaves no slack that could hide a margin that is too small.
-    assert_array_equal(search_indexes(indexes, patches, upper_bounds=expected[0])[1], expected[1])
+    for batch in slice(None), slice(query.MIN_HOME_QUERIES - 1):
+        _, found_ids = search_indexes(indexes, patches[batch], upper_bounds=expected[0][batch])
+        assert_array_equal(found_ids, expected[1][batch])
 
 
 @settings(max_examples=150, deadline=None)
@@ -151,6 +155,35 @@ def test_planes_survive_storage_and_updates(search_by_brute_force, sample_subspa
     patches = (0.999 * rows[1000:] + 0.001 * rows[rng.permutation(row_ids)]).astype(np.float32)
     bounds = compute_distances(patches, rows[1000:])
     assert np.all(search_indexes([index], patches, upper_bounds=bounds)[0] <= bounds)
+
+
+@pytest.mark.parametrize("dimension", [32, 100])
+def test_home_cells_do_not_hide_rows_of_other_shards_or_updates(search_by_brute_force, dimension):
+    rng = np.random.default_rng(dimension)
+    centers = 4 * rng.standard_normal((8, dimension))
+
+    def sample_rows(count, max_spread):
+        offsets = rng.standard_normal((count, dimension)) * rng.uniform(1, max_spread, (count, 1))
+        return (centers[rng.integers(8, size=count)] + offsets).astype(np.float32)
+
+    rows = np.concatenate([sample_rows(6000, 1), sample_rows(12, 3)])
+    base = ExactIndex.build(rows[:6000])
+    # The patches lie on the lines from the centers to the added rows, and beyond them.
+    homes = centers[np.linalg.norm(rows[6000:, None] - centers, axis=2).argmin(axis=1)]
+    steps = np.linspace(0, 1.2, 25)[:, None, None]
+    patches = np.concatenate(homes + steps * (rows[6000:] - homes)).astype(np.float32)
+    added_ids = np.arange(6000, len(rows))
+    for row_count, indexes in (
+        (6000, [base]),
+        (len(rows), [base.update(rows[6000:], added_ids, [])]),
+        (len(rows), [base, ExactIndex.build(rows[6000:], row_ids=added_ids)]),
+    ):
+        expected = search_by_brute_force(rows[:row_count], np.arange(row_count), patches)
+        assert_array_equal(search_indexes(indexes, patches), expected)
+    # Without home cells, every patch would also be projected into the second shard's wide cell.
+    collect_counters()
+    search_indexes(indexes, rows[:500])
+    assert collect_counters()["projections"] < 750
 
 
 @pytest.mark.parametrize("dimension", [127, 4096])

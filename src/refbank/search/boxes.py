@@ -9,21 +9,21 @@ from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
-    LEAF_HEADER_BYTES,
-    LEAF_ROWS,
+    LEAF_VECTOR_BYTES,
     PANEL_AXES,
     get_leaf_block,
+    get_stage_axes,
+    get_stage_offset,
 )
-from refbank.search.products import multiply_tile
 from refbank.search.projection import INFINITY, ZERO
 from refbank.search.refinement import (
     verify_candidates,
 )
-from refbank.search.scan import HEAD_BYTES, compute_scores, scan_visits
+from refbank.search.scan import compute_scores, scan_stage, scan_visits
 from refbank.search.simd import (
     Vector,
     compare_at_most,
-    convert_to_float,
+    count_bits,
     create_zeros,
     find_first_bit,
     load_vector,
@@ -41,6 +41,7 @@ from refbank.search.workspace import (
 )
 
 SEED_LEAF_COUNT = 3
+SEED_PREFETCH_BYTES = 2560
 # A query needs no seed if it has a row within this fraction of its distance to the center.
 SEEDED_BOUND_FRACTION = 0.25
 
@@ -81,6 +82,57 @@ def _get_scan_limit(workspace: StructPointer, slot: StructPointer) -> np.float32
     return np.float32(slot.box_limit) if slot.box_limit < limit else limit
 
 
+@compile_inline
+def _queue_leaves(
+    workspace: StructPointer,
+    boxes: Pointer,
+    plane_bounds: Pointer,
+    has_planes: bool,
+    slot_count: int,
+    visit: StructPointer,
+    visitor_count: int,
+) -> tuple[int, int]:
+    """Write from `visit` on the leaves of one group whose box passes for any of `group_slots`.
+
+    Return the number of visits, whose leaves count from the group's first, and `visitor_count`.
+    """
+    group_slots, leaf_masks, leaves = workspace.group_slots, workspace.leaf_masks, 0
+    for index in range(slot_count):
+        slot_index = group_slots[index]
+        slot = workspace.slots[slot_index]
+        distances = measure_boxes(boxes, workspace.slot_points + slot_index * PANEL_AXES, slot)
+        if has_planes:
+            distances = select_maximum(distances, plane_bounds[slot_index * BOX_LANES])
+        mask = compare_at_most(distances, _get_scan_limit(workspace, slot))
+        leaf_masks[index] = mask & ~compare_at_most(distances, slot.box_floor)
+        leaves |= leaf_masks[index]
+    visit_count = count_bits(leaves)
+    for index in range(visit_count):
+        lane, visitors = find_first_bit(leaves), workspace.visitors + visitor_count
+        leaves &= leaves - 1
+        visit[index].leaf, visit[index].start = lane, visitor_count
+        visitor_count += select_by_bit(visitors, group_slots, leaf_masks, lane, slot_count)
+        visit[index].end = visitor_count
+    return visit_count, visitor_count
+
+
+@compile_inline
+def _queue_group(
+    workspace: StructPointer,
+    leaf_count: int,
+    slot_count: int,
+    visit: StructPointer,
+    visitor_count: int,
+) -> tuple[int, int]:
+    """Like `_queue_leaves`, but queue each of the group's leaves for all of `group_slots`."""
+    for index in range(slot_count):
+        workspace.visitors[visitor_count + index] = workspace.group_slots[index]
+    for index in range(leaf_count):
+        visit[index].leaf = index
+        visit[index].start, visit[index].end = visitor_count, visitor_count + slot_count
+    return leaf_count, visitor_count + slot_count
+
+
 @compile_function
 def scan_chunk(
     search: StructPointer,
@@ -89,68 +141,57 @@ def scan_chunk(
     cell_index: int,
     slot_count: int,
     has_planes: bool,
+    is_last_pass: bool,
 ) -> None:
-    """For each slot, scan the leaves whose squared distance bound is in (box_floor, box_limit]."""
+    """For each slot, scan at least the leaves whose squared bound is in (box_floor, box_limit]."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     group_masks, group_slots = workspace.group_masks, workspace.group_slots
-    leaf_masks, visitors = workspace.leaf_masks, workspace.visitors
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
-    group_leaves = segment.group_leaves + chunk.group_start
+    group_leaves, leaves = (
+        segment.group_leaves + chunk.group_start,
+        segment.leaves[chunk.leaf_start],
+    )
+    # Under the full limit, boxes prune too few of the leaves that planes leave to repay their cost.
+    uses_leaf_boxes = not (has_planes and is_last_pass)
     visit_count = visitor_count = int64(0)
     for block_index in range(block_count):
         groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
         for slot_index in range(slot_count):
-            slot, point = (
-                workspace.slots[slot_index],
-                workspace.slot_points + slot_index * PANEL_AXES,
-            )
+            slot = workspace.slots[slot_index]
             limit, mask = _get_scan_limit(workspace, slot), -1
             if has_planes:
-                mask = compare_at_most(
-                    load_vector(plane_bounds + slot_index * BOX_LANES, 16), limit
-                )
+                bounds = load_vector(plane_bounds + slot_index * BOX_LANES, BOX_LANES)
+                mask = compare_at_most(bounds, limit)
             if mask:
+                point = workspace.slot_points + slot_index * PANEL_AXES
                 distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
                 mask &= compare_at_most(distances, limit)
             group_masks[slot_index] = mask
             groups |= mask
         leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
         while groups:
-            group = find_first_bit(groups)
+            lane = find_first_bit(groups)
             groups &= groups - 1
-            if groups:
-                prefetch_bytes(
-                    leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE, 4 * BOX_BLOCK_SIZE
-                )
+            group, visit = block_index * BOX_LANES + lane, workspace.visits[visit_count]
             count = select_by_bit(
-                group_slots, workspace.slot_numbers, group_masks, group, slot_count
+                group_slots, workspace.slot_numbers, group_masks, lane, slot_count
             )
-            leaves = 0
-            for index in range(count):
-                slot_index = group_slots[index]
-                slot, point = (
-                    workspace.slots[slot_index],
-                    workspace.slot_points + slot_index * PANEL_AXES,
+            if uses_leaf_boxes:
+                upcoming = leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE
+                prefetch_bytes(upcoming, 4 * BOX_BLOCK_SIZE if groups else 0)
+                block = leaf_boxes + lane * BOX_BLOCK_SIZE
+                added_count, visitor_count = _queue_leaves(
+                    workspace, block, plane_bounds + lane, has_planes, count, visit, visitor_count
                 )
-                distances = measure_boxes(leaf_boxes + group * BOX_BLOCK_SIZE, point, slot)
-                if has_planes:
-                    distances = select_maximum(
-                        distances, plane_bounds[slot_index * BOX_LANES + group]
-                    )
-                mask = compare_at_most(distances, _get_scan_limit(workspace, slot))
-                leaf_masks[index] = mask & ~compare_at_most(distances, slot.box_floor)
-                leaves |= leaf_masks[index]
-            while leaves:
-                lane = find_first_bit(leaves)
-                leaves &= leaves - 1
-                visit = workspace.visits[visit_count]
-                visit.leaf = group_leaves[block_index * BOX_LANES + group] + lane
-                visit.start = visitor_count
-                visitor_count += select_by_bit(
-                    visitors + visitor_count, group_slots, leaf_masks, lane, count
+            else:
+                end = group_leaves[group + 1] if group + 1 < chunk.group_count else chunk.leaf_count
+                added_count, visitor_count = _queue_group(
+                    workspace, end - group_leaves[group], count, visit, visitor_count
                 )
-                visit.end = visitor_count
-                visit_count += 1
+            for index in range(added_count):
+                visit[index].leaf += group_leaves[group]
+                prefetch_bytes(leaves[visit[index].leaf], 1)
+            visit_count += added_count
             if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
                 scan_visits(search, partition, segment, cell_index, visit_count)
                 visit_count = visitor_count = 0
@@ -171,7 +212,6 @@ def seed_slots(
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
     cell, visitors = partition.cells[cell_index], workspace.visitors
-    rank = cell.rank
     for slot_index in range(slot_count):
         slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
         query = workspace.queries[slot.query]
@@ -194,9 +234,10 @@ def seed_slots(
                 lane = find_first_bit(compare_at_most(distances, reduce_minimum(distances)))
                 remaining ^= 1 << lane
                 visitors[position] = segment.group_leaves[chunk.group_start + group] + lane
+                prefetch_bytes(segment.leaves[chunk.leaf_start + visitors[position]], 1)
                 if slot_index == 0:
                     block = get_leaf_block(segment, chunk, cell, visitors[position])
-                    prefetch_bytes(block, min(cell.leaf_bytes, HEAD_BYTES))
+                    prefetch_bytes(block, min(cell.leaf_bytes, SEED_PREFETCH_BYTES))
     count, total = int64(0), slot_count * SEED_LEAF_COUNT
     for slot_index in range(slot_count):
         slot, candidate = workspace.slots[slot_index], workspace.candidates[count]
@@ -208,18 +249,24 @@ def seed_slots(
             leaf_index = chunk.leaf_start + visitors[position]
             block = get_leaf_block(segment, chunk, cell, visitors[position])
             upcoming = get_leaf_block(segment, chunk, cell, visitors[min(position + 1, total - 1)])
-            prefetch_bytes(upcoming, LEAF_HEADER_BYTES)
+            prefetch_bytes(upcoming, 2 * LEAF_VECTOR_BYTES)
             leaf, live_mask = segment.leaves[leaf_index], segment.live_masks[leaf_index]
-            (products,) = multiply_tile(
-                block + LEAF_HEADER_BYTES,
-                LEAF_ROWS,
-                rank >> 2,
-                (workspace.slot_codes + slot_index * rank,),
-                (slot.bias,),
-                upcoming + LEAF_HEADER_BYTES,
-                64,
-            )
-            scores = compute_scores(block, leaf, slot, convert_to_float(products)) + slot.term
+            visitor = workspace.slot_numbers + slot_index
+            for stage in range(cell.stage_count):
+                axes = get_stage_axes(cell, stage)
+                offset = get_stage_offset(stage + 1, axes[0])
+                scan_stage(
+                    workspace,
+                    leaf,
+                    block,
+                    visitor,
+                    int64(1),
+                    upcoming + offset,
+                    int64(64),
+                    stage,
+                    *axes,
+                )
+            scores = compute_scores(workspace, cell, block, slot_index, workspace.scan_sums)
             while live_mask:
                 scores = mask_with_infinity(scores, live_mask)
                 score = reduce_minimum(scores)
@@ -228,7 +275,7 @@ def seed_slots(
                 lane = find_first_bit(compare_at_most(scores, score))
                 if excluded_row_id < 0 or segment.row_ids[leaf.row_start + lane] != excluded_row_id:
                     candidate.score, candidate.error = score, leaf.error
-                    candidate.row = leaf.row_start + lane
+                    candidate.row = slot.seed_row = leaf.row_start + lane
                     break
                 live_mask ^= 1 << lane
         count += candidate.score < INFINITY

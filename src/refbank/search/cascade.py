@@ -16,11 +16,13 @@ from refbank.search.boxes import (
 )
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.compiler import compile_entry_point, compile_function, compile_inline
+from refbank.search.homes import guess_homes
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     CODE_OFFSET,
     LEAF_ROWS,
     PANEL_AXES,
+    get_stage_axes,
 )
 from refbank.search.planes import bound_groups
 from refbank.search.products import QUERY_CODE_LIMIT
@@ -31,9 +33,9 @@ from refbank.search.projection import (
     TILE_ROWS,
     ZERO,
     balance_coordinates,
+    compute_norm_bound,
     compute_score_term,
     find_largest_magnitude,
-    measure_tail,
     project_rows,
     quantize_values,
 )
@@ -52,6 +54,8 @@ MEMBER_WORDS = BATCH_QUERIES // 64
 # In a large chunk, leaves within this fraction of the squared bound are scanned first.
 NEAR_LEAF_FRACTION = np.float32(0.005)
 MIN_TWO_PASS_LEAVES = 256
+# A query searches its home cell, its nearest cell, the balls that contain it, and then the rest.
+HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)
 
 
 @compile_function
@@ -78,24 +82,31 @@ def _add_slot(
 
     store_vector(workspace.slot_points + slot_index * PANEL_AXES, load_vector(coordinates, 16))
     balance_coordinates(coordinates)
-    rank = cell.rank
-    scale = find_largest_magnitude(coordinates, rank) / np.float32(QUERY_CODE_LIMIT)
-    codes = workspace.slot_codes + slot_index * rank
-    code_sum, squared_norm, error = quantize_values(coordinates, rank, scale, codes)
-    slot.factor, slot.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
+    squared_norm = squared_error = ZERO
+    for stage in range(cell.stage_count - 1, -1, -1):
+        first_axis, axis_count = get_stage_axes(cell, stage)
+        values, record = (
+            coordinates + first_axis,
+            workspace.slot_stages[stage * BATCH_QUERIES + slot_index],
+        )
+        scale = find_largest_magnitude(values, axis_count) / np.float32(QUERY_CODE_LIMIT)
+        codes = workspace.slot_codes + (first_axis * BATCH_QUERIES + slot_index * axis_count)
+        code_sum, stage_square, error = quantize_values(values, axis_count, scale, codes)
+        record.factor, record.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
+        record.tail_factor = -2 * compute_norm_bound(
+            squared_norm + row.residual_high * row.residual_high
+        )
+        squared_norm, squared_error = squared_norm + stage_square, squared_error + error * error
     slot.term = compute_score_term(squared_norm, row.residual_low, row.residual_high)
-    slot.residual_factor, slot.error = -2 * row.residual_high, (error + row.error) * ROUND_UP
+    slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
     slot.reach = workspace.queries[slot.query].bound + slot.error
-    if cell.prefix_bytes:
-        tail_sum, tail_norm = measure_tail(codes, rank, scale, row.residual_high)
-        slot.head_bias, slot.tail_factor = -CODE_OFFSET * int(code_sum - tail_sum), -2 * tail_norm
-    slot.has_offset_codes = False
+    slot.has_offset_codes, slot.seed_row = False, -1
     return True
 
 
 @compile_function
 def _search_cell(
-    search: StructPointer, part: StructPointer, cell_index: int, member_count: int, is_near: bool
+    search: StructPointer, part: StructPointer, cell_index: int, member_count: int, round_index: int
 ) -> None:
     """Search one cell in all segments for the queries in `workspace.members`."""
     workspace, partition, slot_count = search.workspace, part.partition, int64(0)
@@ -103,12 +114,19 @@ def _search_cell(
         count, members = min(TILE_ROWS, member_count - first), workspace.members + first
         project_rows(partition, cell_index, search.patches, members, count, workspace.projection)
         for tile_row in range(count):
+            if round_index == HOME_ROUND:
+                query = workspace.queries[members[tile_row]]
+                query.clearance -= workspace.projection.rows[tile_row].norm
+                if query.clearance <= 0:  # The guess was wrong.
+                    query.home_column = -1
+                    continue
             workspace.slots[slot_count].query = members[tile_row]
             slot_count += _add_slot(workspace, part, cell_index, tile_row, slot_count)
     workspace.counters.projections += member_count
     workspace.counters.slots += slot_count
     if slot_count == 0:
         return
+    is_near = round_index != LAST_ROUND
     has_basis = partition.cells[cell_index].basis_start >= 0
     for segment_index in range(part.segment_count):
         segment = part.segments[segment_index]
@@ -132,68 +150,90 @@ def _search_cell(
                 slot.box_limit = get_box_limit(workspace, slot)
                 if not is_last_pass:
                     slot.box_limit *= NEAR_LEAF_FRACTION
-            scan_chunk(search, partition, segment, cell_index, slot_count, has_planes)
+            scan_chunk(search, partition, segment, cell_index, slot_count, has_planes, is_last_pass)
+        for slot_index in range(slot_count):
+            workspace.slots[slot_index].seed_row = -1
 
 
 @compile_inline
-def _add_members(
-    members: Pointer, query_index: int, scores: Pointer, column: int, mask: int
-) -> None:
-    """Add the query to the cells `column + i` for each bit i of `mask`, and mark them as taken."""
-    while mask:
-        cell = column + find_first_bit(mask)
-        mask &= mask - 1
-        members[cell * MEMBER_WORDS + (query_index >> 6)] |= 1 << (query_index & 63)
-        scores[cell] = INFINITY
+def _add_member(members: Pointer, column: int, query_index: int) -> None:
+    members[column * MEMBER_WORDS + (query_index >> 6)] |= 1 << (query_index & 63)
 
 
 @compile_inline
 def _select_cells(
-    search: StructPointer, members: Pointer, query_index: int, reach: np.float32
+    search: StructPointer, members: Pointer, position: int, reach: np.float32
 ) -> bool:
-    """Add the query to each untaken cell whose ball is within `reach`; return whether any is."""
-    scores, masks = search.workspace.center_scores + query_index * search.column_count, 0
-    for column in range(0, search.column_count, LEAF_ROWS):
-        reaches = load_vector(search.workspace.radii + column, LEAF_ROWS) + reach
-        mask = compare_at_most(load_vector(scores + column, LEAF_ROWS), reaches * reaches)
-        _add_members(members, query_index, scores, column, mask)
-        masks |= mask
-    return masks != 0
+    """Add an open query to each new cell whose ball is within `reach`; return whether any is."""
+    workspace, is_any = search.workspace, False
+    scores = workspace.center_scores + position * search.column_count
+    for first in range(0, search.column_count, LEAF_ROWS):
+        reaches = load_vector(workspace.radii + first, LEAF_ROWS) + reach
+        mask = compare_at_most(load_vector(scores + first, LEAF_ROWS), reaches * reaches)
+        while mask:
+            column = first + find_first_bit(mask)
+            mask &= mask - 1
+            _add_member(members, column, workspace.open_queries[position])
+            scores[column], is_any = INFINITY, True
+    return is_any
 
 
 @compile_function
-def _score_cells(search: StructPointer, first_round: Pointer, second_round: Pointer) -> None:
-    """Compute all center scores, and choose the cells of the first two rounds.
+def _score_cells(
+    search: StructPointer, open_count: int, nearest_members: Pointer, containing_members: Pointer
+) -> None:
+    """Compute the open queries' center scores, and choose their cells before the last round.
 
-    The second round has the balls that contain the query. The first has its nearest cell, unless
-    only other balls contain it. Nearly every query then has its final bound before the third
-    round tests all remaining cells against it.
+    The nearest cell goes first, unless only other balls contain the query. Nearly every query
+    then has its final bound before the last round tests all remaining cells against it.
     """
     workspace, column_count = search.workspace, search.column_count
-    buffers = workspace.center_buffers
-    for first in range(0, search.patch_count, CENTER_BATCH_ROWS):
-        count = min(CENTER_BATCH_ROWS, search.patch_count - first)
+    buffers, patches = workspace.center_buffers, search.patches
+    for first in range(0, open_count, CENTER_BATCH_ROWS):
+        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
         scores = workspace.center_scores + first * column_count
-        patches = search.patches + first * search.dimension
         for part_index in range(search.part_count):
             center_codes = search.parts[part_index].center_codes
-            score_centers(center_codes, patches, count, buffers, scores, column_count)
+            score_centers(center_codes, patches, indices, count, buffers, scores, column_count)
             scores = scores + center_codes.block_count * LEAF_ROWS
             for index in range(count):
-                query = workspace.queries[first + index]
+                query = workspace.queries[indices[index]]
                 query.center_error = max(query.center_error, buffers.rows[index].error)
-        for index in range(first, first + count):
-            scores = workspace.center_scores + index * column_count
+        for index in range(count):
+            scores = workspace.center_scores + (first + index) * column_count
+            home_column = workspace.queries[indices[index]].home_column
+            if home_column >= 0:
+                scores[home_column] = INFINITY
+                continue
             column = find_minimum_index(scores, column_count)
             is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
             scores[column] = INFINITY
-            is_contained = _select_cells(search, second_round, index, ZERO)
-            members = second_round if is_contained and not is_inside else first_round
-            _add_members(members, index, scores, column, 1)
+            is_contained = _select_cells(search, containing_members, first + index, ZERO)
+            members = containing_members if is_contained and not is_inside else nearest_members
+            _add_member(members, column, indices[index])
+
+
+@compile_inline
+def _prefetch_cell(part: StructPointer, cell_index: int, next_cell_index: int) -> None:
+    """Prefetch what a search of the cell reads first, and the chunks of the cell after it."""
+    partition = part.partition
+    prefetch_bytes(partition.cells[next_cell_index], 1)
+    for segment_index in range(part.segment_count):
+        segment = part.segments[segment_index]
+        chunk = segment.chunks[cell_index]
+        prefetch_bytes(segment.chunks[next_cell_index], 64)
+        if chunk.leaf_count:
+            prefetch_bytes(segment.leaves[chunk.leaf_start], 1)
+            prefetch_bytes(segment.group_leaves + chunk.group_start, 1)
+            prefetch_bytes(segment.live_masks + chunk.leaf_start, 1)
+            prefetch_bytes(segment.codes + chunk.code_start, 1)
+            block_count = 1 + (chunk.group_count == 1)
+            prefetch_bytes(segment.boxes + chunk.box_start, 4 * BOX_BLOCK_SIZE * block_count)
+    prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)
 
 
 @compile_function
-def _search_cells(search: StructPointer, members: Pointer, is_near: bool) -> None:
+def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> None:
     """Search every cell that has members, and clear its member bits."""
     workspace, word_count = search.workspace, (search.patch_count + 63) >> 6
     active_cells = workspace.active_cells
@@ -222,25 +262,32 @@ def _search_cells(search: StructPointer, members: Pointer, is_near: bool) -> Non
                 prefetch_bytes(patch, 4 * search.dimension)
             upcoming = active_cells[min(position + 1, active_count - 1)]
             workspace.projection.upcoming_basis_start = partition.cells[upcoming].basis_start
-            prefetch_bytes(partition.centers + upcoming * partition.width, 4 * partition.width)
-            for segment_index in range(part.segment_count):
-                segment = part.segments[segment_index]
-                chunk = segment.chunks[cell_index]
-                prefetch_bytes(segment.chunks[upcoming], 64)
-                if chunk.leaf_count:
-                    prefetch_bytes(segment.boxes + chunk.box_start, 4 * BOX_BLOCK_SIZE)
-                    prefetch_bytes(segment.leaves[chunk.leaf_start], 128)
-                    prefetch_bytes(segment.group_leaves + chunk.group_start, 1)
-                    prefetch_bytes(segment.live_masks + chunk.leaf_start, 128)
-            _search_cell(search, part, cell_index, member_count, is_near)
+            _prefetch_cell(part, upcoming, active_cells[min(position + 2, active_count - 1)])
+            _search_cell(search, part, cell_index, member_count, round_index)
         members = members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
+
+
+@compile_inline
+def _search_other_cells(search: StructPointer, open_count: int) -> None:
+    """Run the rounds after the home round."""
+    workspace, members = search.workspace, search.workspace.cell_members
+    containing_members = members + search.column_count * MEMBER_WORDS
+    _score_cells(search, open_count, members, containing_members)
+    _search_cells(search, members, int64(NEAREST_ROUND))
+    _search_cells(search, containing_members, int64(CONTAINING_ROUND))
+    if not search.is_seed_only:
+        for position in range(open_count):
+            query = workspace.queries[workspace.open_queries[position]]
+            _select_cells(search, members, position, query.bound + query.center_error)
+        _search_cells(search, members, int64(LAST_ROUND))
 
 
 @compile_entry_point
 def search_batch(argument: Any) -> None:
-    """Lower `distances` and set `row_ids` for at most `BATCH_QUERIES` patches."""
+    """Lower `distance` and set `row_id` of at most `BATCH_QUERIES` queries."""
     search = view_struct(argument, SEARCH)
     workspace, column = search.workspace, 0
+    workspace.queries = search.queries
     for part_index in range(search.part_count):
         part = search.parts[part_index]
         for start in range(0, part.center_codes.block_count * LEAF_ROWS, LEAF_ROWS):
@@ -248,16 +295,16 @@ def search_batch(argument: Any) -> None:
             column += LEAF_ROWS
     for index in range(search.patch_count):
         query = workspace.queries[index]
-        query.distance, query.row_id = search.distances[index], search.row_ids[index]
-        query.excluded_row_id, query.center_error = search.excluded_row_ids[index], 0
+        query.center_error = query.clearance = 0
         update_bound(search, query)
-    members, round_size = workspace.cell_members, search.column_count * MEMBER_WORDS
-    _score_cells(search, members, members + round_size)
-    for round_index in range(2 if search.is_seed_only else 3):
-        for index in range(search.patch_count if round_index == 2 else 0):
-            query = workspace.queries[index]
-            _select_cells(search, members, index, query.bound + query.center_error)
-        _search_cells(search, members + (round_index & 1) * round_size, round_index < 2)
+    members, open_count = workspace.cell_members, int64(0)
+    if search.homes.count:
+        guess_homes(search)
+        for index in range(search.patch_count):
+            _add_member(members, int64(workspace.queries[index].home_column), index)
+        _search_cells(search, members, int64(HOME_ROUND))
     for index in range(search.patch_count):
-        query = workspace.queries[index]
-        search.distances[index], search.row_ids[index] = query.distance, query.row_id
+        workspace.open_queries[open_count] = index
+        open_count += workspace.queries[index].bound >= workspace.queries[index].clearance
+    if open_count:
+        _search_other_cells(search, open_count)

@@ -15,8 +15,8 @@ from refbank.search.compiler import compile_entry_point, compile_function
 from refbank.search.layout import (
     CENTER_CODES,
     CODE_OFFSET,
-    LEAF_HEADER_BYTES,
     LEAF_ROWS,
+    LEAF_VECTOR_BYTES,
     ROW_CODE_LIMIT,
     compute_width,
     count_blocks,
@@ -56,10 +56,16 @@ from refbank.vectors import Vectors
 
 # Rows that are compared with one block of centers while it is in the L1 cache.
 CENTER_BATCH_ROWS = 32
+# A block of centers is float32 terms[64], float32 scales[64], then uint8 codes[width / 4][64][4].
+HEADER_BYTES = 2 * LEAF_VECTOR_BYTES
 
 CODED_ROW = StructType("CodedRow", factor=float32, bias=int32, term=float32, error=float32)
 CENTER_BUFFERS = StructType(
-    "CenterBuffers", rows=CODED_ROW, offsets=CPointer(float32), codes=CPointer(int8)
+    "CenterBuffers",
+    rows=CODED_ROW,
+    offsets=CPointer(float32),
+    codes=CPointer(int8),
+    numbers=CPointer(int64),  # 0, 1, 2, ...
 )
 NEAREST_TASK = StructType(
     "NearestTask",
@@ -159,6 +165,7 @@ def allocate_center_buffers(width: int) -> Struct:
         rows=CODED_ROW.allocate(CENTER_BATCH_ROWS),
         offsets=allocate_aligned(width, np.float32),
         codes=allocate_aligned(CENTER_BATCH_ROWS * width, np.int8),
+        numbers=np.arange(CENTER_BATCH_ROWS),
     )
 
 
@@ -166,6 +173,7 @@ def allocate_center_buffers(width: int) -> Struct:
 def score_centers(
     center_codes: StructPointer,
     vectors: Pointer,
+    row_indices: Pointer,
     row_count: int,
     buffers: StructPointer,
     scores: Pointer,
@@ -174,12 +182,13 @@ def score_centers(
     """Write lower bounds on the squared distances between quantized rows and quantized centers.
 
     `row_count` is at most `CENTER_BATCH_ROWS`, and `scores` has room for a multiple of 4 rows.
-    `buffers.rows[i].error` receives the quantization error of row i.
+    `buffers.rows[i].error` receives the quantization error of `vectors[row_indices[i]]`.
     """
     dimension, width, rows = center_codes.dimension, center_codes.width, buffers.rows
     for index in range(row_count):
         row, offsets = rows[index], buffers.offsets
-        subtract_center(vectors + index * dimension, center_codes.origin, dimension, width, offsets)
+        source = vectors + row_indices[index] * dimension
+        subtract_center(source, center_codes.origin, dimension, width, offsets)
         scale = find_largest_magnitude(offsets, width) / np.float32(QUERY_CODE_LIMIT)
         code_sum, squared_norm, row.error = quantize_values(
             offsets, width, scale, buffers.codes + index * width
@@ -187,8 +196,8 @@ def score_centers(
         row.factor, row.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
         row.term = squared_norm * ROUND_DOWN
     for block_index in range(center_codes.block_count):
-        block = center_codes.blocks + block_index * (LEAF_HEADER_BYTES + LEAF_ROWS * width)
-        header, matrix = cast_pointer(block, np.float32), block + LEAF_HEADER_BYTES
+        block = center_codes.blocks + block_index * (HEADER_BYTES + LEAF_ROWS * width)
+        header, matrix = cast_pointer(block, np.float32), block + HEADER_BYTES
         for first in range(0, row_count, 4):
             codes, tile = buffers.codes + first * width, rows[first]
             products = multiply_tile(
@@ -228,7 +237,15 @@ def _find_nearest_centers(argument: Any) -> None:
     for first in range(0, task.row_count, CENTER_BATCH_ROWS):
         count = min(CENTER_BATCH_ROWS, task.row_count - first)
         vectors = task.vectors + first * task.center_codes.dimension
-        score_centers(task.center_codes, vectors, count, task.buffers, task.scores, stride)
+        score_centers(
+            task.center_codes,
+            vectors,
+            task.buffers.numbers,
+            count,
+            task.buffers,
+            task.scores,
+            stride,
+        )
         for index in range(count):
             scores = task.scores + index * stride
             center = find_minimum_index(scores, stride)

@@ -12,8 +12,8 @@ from refbank.search.compiler import compile_entry_point, compile_function
 from refbank.search.layout import (
     BOX_AXES,
     CODE_OFFSET,
-    LEAF_HEADER_BYTES,
     LEAF_ROWS,
+    LEAF_VECTOR_BYTES,
     NIBBLE_MIDPOINT,
     PANEL_AXES,
     PARTITION,
@@ -21,9 +21,13 @@ from refbank.search.layout import (
     SEGMENT,
     WORD_SCALE,
     get_leaf_block,
+    get_leaf_scales,
+    get_stage_axes,
+    get_stage_offset,
 )
 from refbank.search.projection import (
     ABSOLUTE_MARGIN,
+    INFINITY,
     PROJECTED_ROW,
     PROJECTION,
     RELATIVE_MARGIN,
@@ -36,7 +40,6 @@ from refbank.search.projection import (
     compute_norm_bound,
     compute_score_term,
     find_largest_magnitude,
-    measure_tail,
     project_rows,
     quantize_values,
     subtract_center,
@@ -108,13 +111,13 @@ def _decode_basis(basis: Pointer, rank: int, width: int, axes: Pointer) -> None:
 
 
 @compile_function
-def _project_leaf(task: StructPointer, leaf_index: int) -> np.float32:
-    """Fill the leaf's box, `task.rows` and `task.coordinates`; return the largest coordinate."""
+def _project_leaf(task: StructPointer, leaf_index: int) -> None:
+    """Fill the leaf's box and scales, `task.rows` and `task.coordinates`."""
     partition, projection, leaf = task.partition, task.projection, task.segment.leaves[leaf_index]
-    width, rank, cell_index = partition.width, partition.cells[leaf.cell].rank, int64(leaf.cell)
+    width, cell, cell_index = partition.width, partition.cells[leaf.cell], int64(leaf.cell)
     vectors = task.segment.vectors + leaf.row_start * partition.dimension
     low = task.leaf_boxes + leaf_index * 2 * BOX_AXES
-    high, magnitude = low + BOX_AXES, ZERO
+    high, scales = low + BOX_AXES, get_leaf_scales(leaf)
     for first in range(0, task.leaf_sizes[leaf_index], TILE_ROWS):
         count = min(TILE_ROWS, task.leaf_sizes[leaf_index] - first)
         project_rows(partition, cell_index, vectors, task.row_indices + first, count, projection)
@@ -123,7 +126,7 @@ def _project_leaf(task: StructPointer, leaf_index: int) -> np.float32:
             row.error, row.residual_low = source.error, source.residual_low
             row.residual_high = source.residual_high
             coordinates = task.coordinates + (first + index) * width
-            for axis in range(0, rank, 16):
+            for axis in range(0, cell.rank, 16):
                 values = load_vector(projection.coordinates + (index * width + axis), 16)
                 store_vector(coordinates + axis, values)
             values = load_vector(coordinates, PANEL_AXES)
@@ -132,19 +135,48 @@ def _project_leaf(task: StructPointer, leaf_index: int) -> np.float32:
             low[PANEL_AXES] = min(low[PANEL_AXES], row.residual_low)
             high[PANEL_AXES] = max(high[PANEL_AXES], row.residual_high)
             balance_coordinates(coordinates)
-            magnitude = max(magnitude, find_largest_magnitude(coordinates, rank))
-    return magnitude
+            for stage in range(cell.stage_count):
+                first_axis, axis_count = get_stage_axes(cell, stage)
+                magnitude = find_largest_magnitude(coordinates + first_axis, axis_count)
+                scales[stage] = max(scales[stage], magnitude / np.float32(ROW_CODE_LIMIT))
+
+
+@compile_function
+def _encode_coordinates(
+    task: StructPointer, leaf: StructPointer, block: Pointer, lane: int
+) -> None:
+    """Write one row into its leaf's `block`, and replace its coordinates by the decoded ones."""
+    cell, row = task.partition.cells[leaf.cell], task.rows[lane]
+    coordinates, code_words = (
+        task.coordinates + lane * task.partition.width,
+        cast_pointer(task.codes, np.uint32),
+    )
+    squared_norm = squared_error = ZERO
+    for stage in range(cell.stage_count - 1, -1, -1):
+        first_axis, axis_count = get_stage_axes(cell, stage)
+        header, values = block + get_stage_offset(stage, first_axis), coordinates + first_axis
+        tail_norms, scale = cast_pointer(header, np.float32), get_leaf_scales(leaf)[stage]
+        tail_norms[lane] = compute_norm_bound(squared_norm + row.residual_high * row.residual_high)
+        _, stage_square, error = quantize_values(values, axis_count, scale, task.codes)
+        squared_norm, squared_error = squared_norm + stage_square, squared_error + error * error
+        block_words = cast_pointer(header + LEAF_VECTOR_BYTES, np.uint32)
+        for step in range(axis_count >> 2):
+            block_words[step * LEAF_ROWS + lane] = code_words[step] ^ _SIGN_BITS
+        for axis in range(0, axis_count, 16):
+            store_vector(
+                values + axis, convert_to_float(load_vector(task.codes + axis, 16)) * scale
+            )
+    leaf.error = max(leaf.error, (compute_norm_bound(squared_error) + row.error) * ROUND_UP)
+    terms = cast_pointer(block, np.float32)
+    terms[lane] = compute_score_term(squared_norm, row.residual_low, row.residual_high)
 
 
 @compile_function
 def _encode_residual(task: StructPointer, leaf: StructPointer, lane: int, position: int) -> None:
-    """Encode in 4 bits per element what the row's codes in `task.codes` leave unexplained."""
+    """Encode in 4 bits per element what the row's decoded coordinates leave unexplained."""
     partition, offsets, approximation = task.partition, task.offsets, task.approximation
     dimension, width, cell = partition.dimension, partition.width, partition.cells[leaf.cell]
     decoded = task.coordinates + lane * width
-    for axis in range(0, cell.rank, 16):
-        values = convert_to_float(load_vector(task.codes + axis, 16)) * leaf.scale
-        store_vector(decoded + axis, values)
     balance_coordinates(decoded)
     source = task.segment.vectors + (leaf.row_start + lane) * dimension
     center = partition.centers + leaf.cell * width
@@ -192,29 +224,17 @@ def encode_leaves(argument: Any) -> None:
     """Encode a range of leaves whose `row_start`, `cell` and vectors are already set."""
     task = view_struct(argument, ENCODE_TASK)
     partition, segment, decoded_cell = task.partition, task.segment, -1
-    code_words = cast_pointer(task.codes, np.uint32)
     for leaf_index in range(task.leaf_start, task.leaf_end):
         leaf = segment.leaves[leaf_index]
         cell, chunk = partition.cells[leaf.cell], segment.chunks[leaf.cell]
-        rank = cell.rank
-        if cell.basis_start >= 0 and decoded_cell != leaf.cell:
-            _decode_basis(partition.bases + cell.basis_start, rank, partition.width, task.axes)
+        if cell.has_residuals and decoded_cell != leaf.cell:
+            _decode_basis(partition.bases + cell.basis_start, cell.rank, partition.width, task.axes)
             decoded_cell = leaf.cell
-        leaf.scale = _project_leaf(task, leaf_index) / np.float32(ROW_CODE_LIMIT)
+        _project_leaf(task, leaf_index)
         block = get_leaf_block(segment, chunk, cell, leaf_index - chunk.leaf_start)
-        header = cast_pointer(block, np.float32)
-        block_words = cast_pointer(block + LEAF_HEADER_BYTES, np.uint32)
+        store_vector(cast_pointer(block, np.float32), create_zeros(LEAF_ROWS) + INFINITY)
         for lane in range(task.leaf_sizes[leaf_index]):
-            row, coordinates = task.rows[lane], task.coordinates + lane * partition.width
-            _, squared_norm, error = quantize_values(coordinates, rank, leaf.scale, task.codes)
-            leaf.error = max(leaf.error, (error + row.error) * ROUND_UP)
-            header[lane] = compute_score_term(squared_norm, row.residual_low, row.residual_high)
-            header[LEAF_ROWS + lane] = row.residual_high
-            if cell.prefix_bytes:
-                _, tail_norm = measure_tail(task.codes, rank, leaf.scale, row.residual_high)
-                header[lane - LEAF_ROWS] = tail_norm
-            for step in range(rank >> 2):
-                block_words[step * LEAF_ROWS + lane] = code_words[step] ^ _SIGN_BITS
-            if cell.basis_start >= 0:
+            _encode_coordinates(task, leaf, block, lane)
+            if cell.has_residuals:
                 position = chunk.residual_start + leaf.row_start - chunk.row_start + lane
                 _encode_residual(task, leaf, lane, position)

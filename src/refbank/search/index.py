@@ -16,6 +16,7 @@ from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows
 from refbank.search.planes import Planes
 from refbank.search.query import Search
+from refbank.search.scope import get_scope
 from refbank.search.segment import Segment
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 
@@ -178,13 +179,6 @@ def _require_found(row_ids: VectorIds, is_found: NDArray[np.bool_], name: str) -
         )
 
 
-def _copy_per_patch(values: ArrayLike | None, default: Any, count: int, name: str) -> NDArray[Any]:
-    copy = np.full(count, default) if values is None else np.array(values, type(default))
-    if copy.shape != (count,):
-        raise InvalidInputError(f"{name} has shape {copy.shape}; expected ({count},)")
-    return copy
-
-
 def search_indexes(
     indexes: Sequence[ExactIndex],
     patches: Vectors,
@@ -209,19 +203,22 @@ def search_indexes(
             )
     if top_count is not None and top_count < 1:
         raise InvalidInputError(f"top_count is {top_count}; expected at least 1")
-    search = Search(
-        parts=[part for index in indexes for part in index._parts],
-        patches=patches,
-        distances=_copy_per_patch(upper_bounds, np.float64(np.inf), count, "upper_bounds"),
-        row_ids=np.full(count, -1, np.int64),
-        excluded_row_ids=_copy_per_patch(excluded_row_ids, np.int64(-1), count, "excluded_row_ids"),
-        thread_count=thread_count,
-    )
-    if search.parts and top_count is not None and top_count < count:
-        search.find_farthest(top_count)
-    elif search.parts:
-        search.find_nearest()
-    distances, row_ids = search.get_results(), search.row_ids
+    for name, values in ("upper_bounds", upper_bounds), ("excluded_row_ids", excluded_row_ids):
+        if values is not None and np.shape(values) != (count,):
+            raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected ({count},)")
+    if parts := [part for index in indexes for part in index._parts]:
+        search = Search(get_scope(parts), patches, thread_count)
+        if upper_bounds is not None:
+            search.queries["distance"] = upper_bounds
+        if excluded_row_ids is not None:
+            search.queries["excluded_row_id"] = excluded_row_ids
+        if top_count is not None and top_count < count:
+            search.find_farthest(top_count)
+        else:
+            search.find_nearest()
+        distances, row_ids = search.get_distances(), search.queries["row_id"].copy()
+    else:
+        distances, row_ids = np.full(count, np.inf), np.full(count, -1)
     if top_count is not None:
         dropped = np.argsort(-distances, kind="stable")[top_count:]
         distances[dropped], row_ids[dropped] = np.nan, -1

@@ -15,18 +15,17 @@ from numba.types import CPointer
 from numpy.typing import NDArray
 
 from refbank.search.compiler import compile_inline
-from refbank.search.structs import Pointer, StructPointer, StructType
+from refbank.search.structs import Pointer, StructPointer, StructType, cast_pointer
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 LEAF_ROWS = 64
-# A leaf is float32 norms[64], float32 residuals[64], then uint8 codes[rank / 4][64][4].
-# A block of 64 centers has the same shape, with scales instead of residuals.
-LEAF_HEADER_BYTES = 2 * 4 * LEAF_ROWS
-# With a basis of this rank or more, the first axes are scanned alone as a filter. Each leaf is
-# then preceded by float32 [64]: the norms of everything that these head axes leave out.
-MIN_FILTERED_RANK = 64
+LEAF_VECTOR_BYTES = 4 * LEAF_ROWS
+# A leaf is float32 terms[64], followed by its stages. A stage is float32 tail_norms[64], the norms
+# of all that follows its axes, then uint8 codes[axis_count / 4][64][4]. The first stage has
+# HEAD_AXES axes, each further one doubles their total, and the last one takes all that remain.
 HEAD_AXES = 32
+MAX_STAGE_COUNT = 4
 CODE_OFFSET = 128  # Added to a signed row code to store it as uint8.
 ROW_CODE_LIMIT = 127
 NIBBLE_MIDPOINT = np.float32(7.5)  # Subtracted from a 4-bit residual code to decode it.
@@ -41,12 +40,15 @@ BOX_AXES = PANEL_AXES + 1  # The first panel's coordinates, then the residual no
 BOX_BLOCK_SIZE = BOX_AXES * 2 * BOX_LANES
 GROUP_ROWS = BOX_LANES * LEAF_ROWS
 
+SKETCH_AXES = 32  # A sketch is the mean of a vector's complete blocks of this many elements.
+
 CELL = StructType(
     "Cell",
     basis_start=int64,  # -1 for the identity basis
     leaf_bytes=int32,
-    prefix_bytes=int32,  # of the norms that precede a filtered leaf; included in leaf_bytes
+    stage_count=int32,
     rank=int64,
+    has_residuals=int32,  # whether the rank is below the dimension
     projection_error=float32,  # bound on the coordinates' error, relative to the offset's norm
     typical_radius=float32,
     typical_residual=float32,
@@ -79,7 +81,13 @@ CHUNK = StructType(
     box_start=int64,
     residual_start=int64,
 )
-LEAF = StructType("Leaf", scale=float32, error=float32, row_start=int32, cell=int32)
+LEAF = StructType(
+    "Leaf",
+    **{f"scale_{stage}": float32 for stage in range(MAX_STAGE_COUNT)},
+    error=float32,
+    row_start=int32,
+    cell=int32,
+)
 # Describes the approximation of a row by its leaf codes plus its 4-bit residual codes.
 RESIDUAL = StructType(
     "Residual", squared_norm=float32, scale=float32, error=float32, residual_norm=float32
@@ -113,6 +121,13 @@ PART = StructType(
     plane_cell=int64,  # the cell that has `planes` in the first segment, or -1
     planes=PLANES,
 )
+HOMES = StructType(
+    "Homes",
+    count=int64,
+    center_codes=CENTER_CODES,  # of the sketches of the centers
+    columns=CPointer(int64),  # each home cell's index among the padded cells of all parts
+    clearances=CPointer(float32),
+)
 
 Count = TypeVar("Count", int, NDArray[np.int64])
 
@@ -122,7 +137,26 @@ def get_leaf_block(
     segment: StructPointer, chunk: StructPointer, cell: StructPointer, leaf: int
 ) -> Pointer:
     """Return the header and codes of leaf number `leaf` of `chunk`."""
-    return segment.codes + (chunk.code_start + cell.prefix_bytes + leaf * cell.leaf_bytes)
+    return segment.codes + (chunk.code_start + leaf * cell.leaf_bytes)
+
+
+@compile_inline
+def get_leaf_scales(leaf: StructPointer) -> Pointer:
+    """Return the scales of the leaf's codes, one per stage."""
+    return cast_pointer(leaf, np.float32)
+
+
+@compile_inline
+def get_stage_axes(cell: StructPointer, stage: int) -> tuple[int, int]:
+    """Return the first axis of `stage` and its number of axes."""
+    start = (HEAD_AXES // 2 << stage) & -HEAD_AXES
+    return start, (cell.rank if stage == cell.stage_count - 1 else HEAD_AXES << stage) - start
+
+
+@compile_inline
+def get_stage_offset(stage: int, first_axis: int) -> int:
+    """Return the number of bytes that precede `stage` in a leaf."""
+    return LEAF_VECTOR_BYTES * (1 + stage) + LEAF_ROWS * first_axis
 
 
 def count_blocks(count: Count, block_size: int) -> Count:

@@ -29,7 +29,7 @@ _RECORD_DTYPES = {
 }
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Part:
     """The first segment holds the rows that the partition was trained on."""
 

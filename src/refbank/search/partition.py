@@ -16,9 +16,10 @@ from refbank.search.centers import CenterCodes
 from refbank.search.compiler import compile_entry_point
 from refbank.search.layout import (
     CELL,
-    LEAF_HEADER_BYTES,
+    HEAD_AXES,
     LEAF_ROWS,
-    MIN_FILTERED_RANK,
+    LEAF_VECTOR_BYTES,
+    MAX_STAGE_COUNT,
     PANEL_AXES,
     PARTITION,
     WORD_SCALE,
@@ -88,25 +89,25 @@ class Partition:
         bases, start = allocate_aligned(axis_count * width, np.int16), 0
         for index, model in enumerate(models):
             centers[index, :dimension] = model.center
-            typical = model.typical_radius, model.typical_residual
-            if model.basis is None:
-                rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
-                leaf_bytes = LEAF_HEADER_BYTES + LEAF_ROWS * rank
-                cells[index] = -1, leaf_bytes, 0, rank, RELATIVE_MARGIN, *typical
-                continue
-            rank = model.basis.shape[1]
-            words = np.zeros((width, rank))
-            words[:dimension] = np.rint(model.basis * WORD_SCALE)
-            difference = words[:dimension] / WORD_SCALE - model.basis
-            basis_error = np.sqrt(np.linalg.eigvalsh(difference.T @ difference)[-1])
-            offset_error = np.sqrt(dimension) / (2 * WORD_SCALE) * (1 + basis_error)
-            error = basis_error + offset_error + RELATIVE_MARGIN
-            prefix_bytes = 4 * LEAF_ROWS if rank >= MIN_FILTERED_RANK else 0
-            leaf_bytes = prefix_bytes + LEAF_HEADER_BYTES + LEAF_ROWS * rank
-            cells[index] = start, leaf_bytes, prefix_bytes, rank, error, *typical
-            panels = words.reshape(width // 2, 2, -1, PANEL_AXES).transpose(2, 0, 3, 1)
-            bases[start : start + words.size] = panels.ravel()
-            start += words.size
+            rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
+            basis_start, stage_count, error = -1, 1, float(RELATIVE_MARGIN)
+            if model.basis is not None:
+                words, basis_error = _quantize_basis(model.basis, width)
+                basis_start, rank = start, len(words) // width
+                stage_count = count_stages(rank)
+                error += basis_error + np.sqrt(dimension) / (2 * WORD_SCALE) * (1 + basis_error)
+                bases[start : start + len(words)] = words
+                start += len(words)
+            cells[index] = (
+                basis_start,
+                LEAF_VECTOR_BYTES * (1 + stage_count) + LEAF_ROWS * rank,
+                stage_count,
+                rank,
+                rank < dimension,
+                error,
+                model.typical_radius,
+                model.typical_residual,
+            )
         return cls(cells, centers, bases, CenterCodes.encode(centers[:, :dimension]))
 
     @property
@@ -169,6 +170,20 @@ class Partition:
             pending = np.flatnonzero(~fits)
             labels[pending] = 0
         return labels, fits
+
+
+def count_stages(rank: int) -> int:
+    """Return the number of stages of a basis. The last of several has at least `HEAD_AXES` axes."""
+    return 1 + sum((HEAD_AXES << stage) + HEAD_AXES <= rank for stage in range(MAX_STAGE_COUNT - 1))
+
+
+def _quantize_basis(basis: NDArray[np.float64], width: int) -> tuple[NDArray[np.float64], float]:
+    """Return the int16 values of `basis` in storage order, and the spectral norm of their error."""
+    words = np.zeros((width, basis.shape[1]))
+    words[: len(basis)] = np.rint(basis * WORD_SCALE)
+    difference = words[: len(basis)] / WORD_SCALE - basis
+    panels = words.reshape(width // 2, 2, -1, PANEL_AXES).transpose(2, 0, 3, 1)
+    return panels.ravel(), np.sqrt(np.linalg.eigvalsh(difference.T @ difference)[-1])
 
 
 def sort_labels(labels: Indices) -> Indices:

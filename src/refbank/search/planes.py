@@ -134,7 +134,15 @@ def _measure_supports(argument: Any) -> None:
                 min(CENTER_BATCH_ROWS, end - first),
                 task.vectors + first * center_codes.dimension,
             )
-            score_centers(center_codes, vectors, count, task.buffers, task.scores, column_count)
+            score_centers(
+                center_codes,
+                vectors,
+                task.buffers.numbers,
+                count,
+                task.buffers,
+                task.scores,
+                column_count,
+            )
             for index in range(count):
                 scores = task.scores + index * column_count
                 own_score = scores[group] + SCORE_MARGIN * rows[index].term
@@ -148,17 +156,16 @@ def _measure_supports(argument: Any) -> None:
 @compile_function
 def bound_groups(search: StructPointer, planes: StructPointer, slot_count: int) -> None:
     """Set each slot's anchor, and its squared distance bounds in `workspace.group_bounds`."""
-    workspace, center_codes, dimension = search.workspace, planes.center_codes, search.dimension
+    workspace, center_codes = search.workspace, planes.center_codes
     buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
     for first in range(0, slot_count, CENTER_BATCH_ROWS):
         count = min(CENTER_BATCH_ROWS, slot_count - first)
         for index in range(count):
-            patch = search.patches + workspace.slots[first + index].query * dimension
-            for axis in range(dimension):
-                workspace.plane_patches[index * dimension + axis] = patch[axis]
+            workspace.members[index] = workspace.slots[first + index].query
         score_centers(
             center_codes,
-            workspace.plane_patches,
+            search.patches,
+            workspace.members,
             count,
             buffers,
             workspace.plane_scores,

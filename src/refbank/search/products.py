@@ -94,7 +94,7 @@ def multiply_tile(
     `matrix` has shape (step_count, lane_count, 4 bytes) and holds uint8 or int16 elements;
     `queries` is a tuple of pointers to int8 or int16 elements; `biases` is a tuple of int32.
     For each cache line of `matrix` that is read, one address is prefetched, starting at
-    `prefetch_start` and advancing by `prefetch_stride` bytes, unless the start is None.
+    `prefetch_start` and advancing by `prefetch_stride` bytes, unless that is 0.
     """
     lanes, bits = lane_count.literal_value, matrix.dtype.bitwidth
     register_count = lanes // _REGISTER_LANES
@@ -117,11 +117,12 @@ def multiply_tile(
         pass_width = min(register_count, max(1, _SUM_REGISTER_COUNT // len(queries)))
         for first in range(0, register_count, pass_width):
             with cgutils.for_range(builder, values[2]) as step:
-                for line in range(
-                    lanes // 16 if first == 0 and prefetch_start != types.none else 0
-                ):
-                    index = builder.add(builder.mul(step.index, INT64(lanes // 16)), INT64(line))
-                    emit_prefetch(builder, emit_address(values[5], index, values[6]))
+                if first == 0 and prefetch_start != types.none:
+                    with builder.if_then(cgutils.is_not_null(builder, values[6])):
+                        first_line = builder.mul(step.index, INT64(lanes // 16))
+                        for line in range(lanes // 16):
+                            index = builder.add(first_line, INT64(line))
+                            emit_prefetch(builder, emit_address(values[5], index, values[6]))
                 columns = {}
                 for column in range(first, first + pass_width):
                     offset = 4 * _REGISTER_LANES * column

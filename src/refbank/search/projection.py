@@ -10,7 +10,7 @@ from numba import float32, int16, int32, int64
 from numba.types import CPointer
 
 from refbank.search.compiler import compile_function, compile_inline
-from refbank.search.layout import HEAD_AXES, PANEL_AXES, WORD_SCALE
+from refbank.search.layout import PANEL_AXES, WORD_SCALE
 from refbank.search.products import multiply_tile
 from refbank.search.simd import (
     apply_hadamard,
@@ -133,20 +133,6 @@ def quantize_values(
     code_square = reduce_sum(squares)
     error = compute_norm_bound(reduce_sum(squared_errors)) + RELATIVE_MARGIN * np.sqrt(code_square)
     return reduce_sum(sums), code_square * scale * scale, error * scale + ABSOLUTE_MARGIN
-
-
-@compile_inline
-def measure_tail(
-    codes: Pointer, rank: int, scale: np.float32, residual_high: np.float32
-) -> tuple[np.float32, np.float32]:
-    """Return the sum of the codes after the head axes, and their norm joined with the residual."""
-    sums = squares = create_zeros(16)
-    for axis in range(HEAD_AXES, rank, 16):
-        values = convert_to_float(load_vector(codes + axis, 16))
-        sums += values
-        squares += values * values
-    squared_norm = reduce_sum(squares) * scale * scale + residual_high * residual_high
-    return reduce_sum(sums), compute_norm_bound(squared_norm)
 
 
 @compile_inline

@@ -3,33 +3,48 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from refbank.search.cascade import search_batch
-from refbank.search.layout import PART
-from refbank.search.part import Part
+from refbank.search.homes import NO_HOMES, encode_homes
+from refbank.search.layout import SKETCH_AXES
 from refbank.search.partition import Indices, sort_labels
+from refbank.search.scope import Scope
 from refbank.search.structs import Struct, create_struct
 from refbank.search.threads import map_in_threads
-from refbank.search.workspace import BATCH_QUERIES, SEARCH, borrow_workspace
-from refbank.vectors import Distances, VectorIds, Vectors
+from refbank.search.workspace import (
+    BATCH_QUERIES,
+    QUERY,
+    SEARCH,
+    acquire_workspace,
+    release_workspace,
+)
+from refbank.vectors import Distances, Vectors
 
 MIN_THREAD_QUERIES = 16
 MIN_VERDICT_QUERIES = 8
+MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
+MIN_HOME_QUERIES = 256  # A smaller search does not repay measuring the clearances.
+# In typical radii. A smaller clearance settles few patches, and a larger one is slow to measure.
+MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.5
+
+_NEW_QUERY = QUERY.allocate(1)
+_NEW_QUERY[["distance", "row_id", "excluded_row_id", "home_column"]] = np.inf, -1, -1, -1
 
 
-@dataclass(frozen=True)
 class Search:
-    """One search over at least one part. Its methods lower `distances` and set `row_ids`."""
+    """One search. Its methods lower `distance` and set `row_id` in the records of `queries`."""
 
-    parts: Sequence[Part]
-    patches: Vectors
-    distances: Distances
-    row_ids: VectorIds
-    excluded_row_ids: VectorIds
-    thread_count: int
+    def __init__(self, scope: Scope, patches: Vectors, thread_count: int) -> None:
+        self._scope, self._patches, self._thread_count = scope, patches, thread_count
+        self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
+        if scope.homes is None and len(patches) >= MIN_HOME_QUERIES:
+            scope.homes = NO_HOMES  # Other threads do not repeat the measurement or wait for it.
+            scope.homes = _measure_homes(scope)
+        self.homes = scope.homes or NO_HOMES
 
     def find_nearest(
         self,
@@ -42,56 +57,54 @@ class Search:
 
         A result is only an upper bound if it is below `sufficient_distance` or `is_seed_only`.
         """
-        parts = Struct(PART, [part.record for part in self.parts])
-        column_count = sum(part.column_count for part in self.parts)
-        plane_column_count = max(part.plane_column_count for part in self.parts)
-        width = self.parts[0].partition.width
+        scope = self._scope
 
         def run_batch(batch: Indices | slice) -> None:
-            distances, row_ids = self.distances[batch], self.row_ids[batch]
-            with borrow_workspace(width, column_count, plane_column_count) as workspace:
-                create_struct(
-                    SEARCH,
-                    workspace=workspace,
-                    part_count=len(self.parts),
-                    parts=parts,
-                    column_count=column_count,
-                    dimension=self.patches.shape[1],
-                    patches=self.patches[batch],
-                    patch_count=len(distances),
-                    distances=distances,
-                    row_ids=row_ids,
-                    excluded_row_ids=self.excluded_row_ids[batch],
-                    sufficient_distance=sufficient_distance,
-                    is_seed_only=is_seed_only,
-                ).run_kernel(search_batch)
-            self.distances[batch], self.row_ids[batch] = distances, row_ids
+            queries, (sizes, workspace) = (
+                self.queries[batch],
+                acquire_workspace(scope.workspace_sizes),
+            )
+            create_struct(
+                SEARCH,
+                workspace=workspace,
+                part_count=len(scope.partitions),
+                parts=scope.parts,
+                homes=self.homes,
+                column_count=sum(scope.column_counts),
+                dimension=self._patches.shape[1],
+                patches=self._patches[batch],
+                patch_count=len(queries),
+                queries=queries,
+                sufficient_distance=sufficient_distance,
+                is_seed_only=is_seed_only,
+            ).run_kernel(search_batch)
+            release_workspace(sizes, workspace)
+            if not isinstance(batch, slice):
+                self.queries[batch] = queries
 
-        map_in_threads(run_batch, self._split_batches(selection), self.thread_count)
+        map_in_threads(run_batch, self._split_batches(selection), self._thread_count)
 
     def _split_batches(self, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
-        count = len(self.patches if selection is None else selection)
+        count, scope = len(self._patches if selection is None else selection), self._scope
         batch_count = max(
-            -(-count // BATCH_QUERIES), min(self.thread_count, count // MIN_THREAD_QUERIES)
+            -(-count // BATCH_QUERIES), min(self._thread_count, count // MIN_THREAD_QUERIES)
         )
         if batch_count <= 1:
-            return [slice(None) if selection is None else selection]
-        if sum(len(part.partition.cells) for part in self.parts) == 1:
+            return [slice(None)] if selection is None else [selection]
+        if scope.cell_count == 1:
             batches = np.array_split(np.arange(count), batch_count)
             if selection is None:
                 return [slice(batch[0], batch[-1] + 1) for batch in batches]
             return [selection[batch] for batch in batches]
-        patches = self.patches if selection is None else self.patches[selection]
+        patches = self._patches if selection is None else self._patches[selection]
         labels, scores, first_label = np.zeros(count, np.int64), np.full(count, np.inf), 0
-        for part in self.parts:
-            cells, cell_scores = part.partition.center_codes.find_nearest(
-                patches, self.thread_count
-            )
+        for partition, column_count in zip(scope.partitions, scope.column_counts, strict=True):
+            cells, cell_scores = partition.center_codes.find_nearest(patches, self._thread_count)
             is_nearer = cell_scores < scores
             labels[is_nearer] = first_label + cells[is_nearer]
             scores[is_nearer] = cell_scores[is_nearer]
-            first_label += part.column_count
+            first_label += column_count
         order = sort_labels(labels)
         return np.array_split(order if selection is None else selection[order], batch_count)
 
@@ -101,13 +114,34 @@ class Search:
         A patch is dropped as soon as any row is nearer to it than `top_count` exact distances.
         """
         self.find_nearest(is_seed_only=True)
-        order = np.argsort(-self.get_results(), kind="stable")
+        order = np.argsort(-self.get_distances(), kind="stable")
         first, others = np.split(order, [max(2 * top_count, MIN_VERDICT_QUERIES)])
         self.find_nearest(first)
-        threshold = float(np.sort(self.get_results()[first])[-top_count])
-        others = others[self.get_results()[others] >= threshold]
+        threshold = float(np.sort(self.get_distances()[first])[-top_count])
+        others = others[self.get_distances()[others] >= threshold]
         self.find_nearest(others, sufficient_distance=threshold)
 
-    def get_results(self) -> Distances:
+    def get_distances(self) -> Distances:
         """Return the distances, with infinity for the patches that have no row yet."""
-        return np.where(self.row_ids < 0, np.inf, self.distances)
+        return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
+
+
+def _measure_homes(scope: Scope) -> Struct:
+    """Return the cells with a useful clearance, by searching for each center outside its cell."""
+    dimension = scope.partitions[0].dimension
+    if scope.cell_count < MIN_HOME_CELLS or dimension < SKETCH_AXES:
+        return NO_HOMES
+    centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
+    radii = np.concatenate([partition.cells["typical_radius"] for partition in scope.partitions])
+    pairs = zip(scope.partitions, scope.column_counts, strict=True)
+    is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
+    columns = np.flatnonzero(np.concatenate(is_cell))
+    search = Search(scope, centers, 1)
+    search.homes = NO_HOMES
+    search.queries["distance"], search.queries["home_column"] = MAX_CLEARANCE * radii, columns
+    search.find_nearest()
+    clearances = search.queries["distance"]
+    is_home = clearances > MIN_CLEARANCE * radii
+    if is_home.mean() < 0.5:
+        return NO_HOMES
+    return encode_homes(centers[is_home], columns[is_home], clearances[is_home])

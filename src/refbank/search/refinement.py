@@ -7,7 +7,7 @@ from numba import int64
 
 from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.distances import compute_pointer_distance
-from refbank.search.layout import LEAF_ROWS, NIBBLE_MIDPOINT, ROW_CODE_LIMIT, get_leaf_block
+from refbank.search.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT
 from refbank.search.products import multiply_nibbles
 from refbank.search.projection import (
     ABSOLUTE_MARGIN,
@@ -17,7 +17,7 @@ from refbank.search.projection import (
     subtract_center,
 )
 from refbank.search.simd import find_first_bit, prefetch_bytes
-from refbank.search.structs import StructPointer, cast_pointer
+from refbank.search.structs import Pointer, StructPointer, cast_pointer
 
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
@@ -85,42 +85,37 @@ def verify_candidates(search: StructPointer, segment: StructPointer, count: int)
                 slot.reach = query.bound + slot.error
 
 
-@compile_function
-def collect_candidates(
-    search: StructPointer,
+@compile_inline
+def append_candidates(
+    workspace: StructPointer,
     partition: StructPointer,
     segment: StructPointer,
-    cell_index: int,
-    hit_scans: int,
+    leaf: StructPointer,
+    block: Pointer,
+    slot_index: int,
+    sums: Pointer,
+    mask: int,
     count: int,
 ) -> int:
-    """Append the rows of the hits in the mask `hit_scans` to `count` candidates; return the sum."""
-    workspace, cell = search.workspace, partition.cells[cell_index]
-    candidates, slots, chunk = workspace.candidates, workspace.slots, segment.chunks[cell_index]
-    half_width, has_basis = partition.width >> 1, cell.basis_start >= 0
+    """Append the leaf's rows in `mask` to `count` candidates, and return the new count."""
+    candidates, chunk = workspace.candidates, segment.chunks[leaf.cell]
+    half_width, has_residuals = partition.width >> 1, partition.cells[leaf.cell].has_residuals
     residuals = segment.residuals[chunk.residual_start - chunk.row_start]
     nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
-    while hit_scans:
-        hit_index = find_first_bit(hit_scans)
-        hit_scans &= hit_scans - 1
-        hit, products = workspace.hits[hit_index], workspace.hit_products + hit_index * LEAF_ROWS
-        slot_index, mask = workspace.visitors[hit.position], hit.mask
-        leaf = segment.leaves[chunk.leaf_start + hit.leaf]
-        factor, term = slots[slot_index].factor * leaf.scale, slots[slot_index].term
-        terms = cast_pointer(get_leaf_block(segment, chunk, cell, hit.leaf), np.float32)
-        while mask:
-            lane = find_first_bit(mask)
-            mask &= mask - 1
-            candidate, row = candidates[count], leaf.row_start + lane
-            count += 1
-            candidate.slot, candidate.row = slot_index, row
-            candidate.score = term + factor * products[lane]
-            if has_basis:
-                prefetch_bytes(nibbles + row * half_width, 128)
-                prefetch_bytes(residuals[row], 1)
-            else:
-                candidate.score += terms[lane]
-                candidate.error = leaf.error
+    term, row_terms = workspace.slots[slot_index].term, cast_pointer(block, np.float32)
+    row_start = leaf.row_start
+    while mask:
+        lane = find_first_bit(mask)
+        mask &= mask - 1
+        candidate, row = candidates[count], row_start + lane
+        count += 1
+        candidate.slot, candidate.row = slot_index, row
+        if has_residuals:
+            candidate.score = term + (sums[lane] - row_terms[lane])
+            prefetch_bytes(nibbles + row * half_width, 128)
+            prefetch_bytes(residuals[row], 1)
+        else:
+            candidate.score, candidate.error = term + sums[lane], leaf.error
     return count
 
 
@@ -150,7 +145,7 @@ def refine_candidates(
 ) -> None:
     """Bound the candidates' distances with their residual codes, and verify the survivors."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
-    if partition.cells[cell_index].basis_start >= 0:
+    if partition.cells[cell_index].has_residuals:
         candidates, slots, half_width = workspace.candidates, workspace.slots, partition.width >> 1
         residuals = segment.residuals[chunk.residual_start - chunk.row_start]
         nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width

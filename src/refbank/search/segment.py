@@ -123,14 +123,14 @@ def encode_segment(
     row_counts, leaf_counts, group_counts = (
         np.bincount(values, minlength=len(cells)) for values in (labels, leaf_cells, group_cells)
     )
-    has_basis = cells["basis_start"] >= 0
+    has_residuals = cells["has_residuals"] != 0
     sizes = {
         "row_start": row_counts,
         "leaf_start": leaf_counts,
         "group_start": group_counts,
         "code_start": leaf_counts * cells["leaf_bytes"],
         "box_start": (count_blocks(group_counts, BOX_LANES) + group_counts) * BOX_BLOCK_SIZE,
-        "residual_start": row_counts * has_basis,
+        "residual_start": row_counts * has_residuals,
     }
     chunks = CHUNK.allocate(len(cells))
     chunks["leaf_count"], chunks["group_count"] = leaf_counts, group_counts
@@ -171,7 +171,9 @@ def encode_segment(
             leaf_end=end,
             leaf_sizes=leaf_sizes,
             leaf_boxes=leaf_boxes,
-            **allocate_encoding_buffers(partition.width, cells["rank"][has_basis].max(initial=0)),
+            **allocate_encoding_buffers(
+                partition.width, cells["rank"][has_residuals].max(initial=0)
+            ),
         ).run_kernel(encode_leaves)
 
     run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)

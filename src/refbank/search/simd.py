@@ -303,6 +303,14 @@ def find_first_bit(typing_context: Any, mask: Any) -> Any:
 
 
 @intrinsic
+def count_bits(typing_context: Any, mask: Any) -> Any:
+    """Return the number of set bits of `mask`."""
+    return types.int64(types.int64), _create_generator(
+        lambda builder, result_type, bits: builder.ctpop(bits)
+    )
+
+
+@intrinsic
 def prefetch_bytes(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
     """Prefetch one cache line for every 64 of `byte_count` bytes at `pointer`."""
 

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -46,10 +47,20 @@ class StructType(types.Type):  # type: ignore[misc]
             ],
             align=True,
         )
+        # For each field, the dtype of the array that it points to, or None for a number.
+        self.target_dtypes = {
+            field: None if isinstance(type_, types.Number) else _get_target_dtype(type_)
+            for field, type_ in fields.items()
+        }
 
     def allocate(self, count: int) -> NDArray[Any]:
         """Return `count` zeroed records."""
         return allocate_aligned(count, self.record_dtype)
+
+
+def _get_target_dtype(pointer_type: Any) -> Any:
+    is_struct = isinstance(pointer_type, StructType)
+    return pointer_type.record_dtype if is_struct else as_dtype(pointer_type.dtype)
 
 
 class Struct:
@@ -58,11 +69,19 @@ class Struct:
     def __init__(self, struct_type: StructType, records: Sequence[dict[str, Any]]) -> None:
         self._type, self._records = struct_type, records
         rows = [
-            tuple(_convert_field(type_, record[name]) for name, type_ in struct_type.fields.items())
+            tuple(
+                [
+                    record[name] if dtype is None else _get_address(record[name], dtype)
+                    for name, dtype in struct_type.target_dtypes.items()
+                ]
+            )
             for record in records
         ]
         self._bytes = np.array(rows, struct_type.record_dtype).view(np.uint8)
-        self.address: int = self._bytes.ctypes.data
+
+    @cached_property
+    def address(self) -> int:
+        return int(self._bytes.ctypes.data)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Make copies and unpickled structs point to their own arrays."""
@@ -82,13 +101,9 @@ def create_struct(struct_type: StructType, **fields: Any) -> Struct:
     return Struct(struct_type, [fields])
 
 
-def _convert_field(field_type: Any, value: Any) -> Any:
-    if isinstance(field_type, types.Number):
-        return value
+def _get_address(value: Any, dtype: Any) -> Any:
     if isinstance(value, Struct):
         return value.address
-    is_struct = isinstance(field_type, StructType)
-    dtype = field_type.record_dtype if is_struct else as_dtype(field_type.dtype)
     if value.dtype != dtype or not value.flags.c_contiguous:
         raise TypeError(
             f"array has dtype {value.dtype} and strides {value.strides}; "

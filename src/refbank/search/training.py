@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 
 from refbank.search.clustering import REMAINDER_LABEL, find_cells
-from refbank.search.layout import HEAD_AXES, MIN_FILTERED_RANK, PANEL_AXES, compute_width
+from refbank.search.layout import HEAD_AXES, PANEL_AXES, compute_width
 from refbank.search.partition import CellModel, Indices, Partition
 from refbank.search.statistics import (
     PROBE_COUNT,
@@ -104,7 +104,7 @@ def _fit_cell(
     row_count, dimension = len(row_indices), vectors.shape[1]
     # Bytes per row: 30% of the float32 row, less ids, norms, boxes and residual codes.
     width = compute_width(dimension)
-    spare_bytes = 1.2 * width - 44 - width / 2 - reserved_bytes
+    spare_bytes = 1.2 * width - 48 - width / 2 - reserved_bytes
     rank_cost = 1 + 2 * width / row_count
     rank_limit = min(spare_bytes / rank_cost, dimension - 1, MAX_RANK, row_count // 2)
     ranks = np.arange(PANEL_AXES, rank_limit + 1, PANEL_AXES, dtype=np.int64)
@@ -117,9 +117,7 @@ def _fit_cell(
         return CellModel(center, None, unit, 0)
 
     filtered_costs = HEAD_AXES + PANEL_AXES / 2 + HEAD_PASS_FRACTION * ranks
-    scan_costs = (
-        np.where(ranks < MIN_FILTERED_RANK, ranks, filtered_costs) + (rank_cost - 1) * ranks
-    )
+    scan_costs = np.where(ranks < 2 * HEAD_AXES, ranks, filtered_costs) + (rank_cost - 1) * ranks
     for count in min(2, len(ranks)), len(ranks):
         axes = _find_principal_axes(offsets, min(ranks[count - 1] + 8, dimension))
         fractions = _estimate_candidate_fractions(offsets, axes, ranks[:count])

@@ -3,15 +3,22 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import numpy as np
 from numba import float32, float64, int8, int32, int64
 from numba.types import CPointer
 
 from refbank.search.centers import CENTER_BATCH_ROWS, CENTER_BUFFERS, allocate_center_buffers
-from refbank.search.layout import BOX_LANES, LEAF_ROWS, PANEL_AXES, PART
+from refbank.search.layout import (
+    BOX_LANES,
+    HOMES,
+    LEAF_ROWS,
+    MAX_STAGE_COUNT,
+    PANEL_AXES,
+    PART,
+    SKETCH_AXES,
+)
 from refbank.search.projection import PROJECTION, allocate_projection
 from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct
 
@@ -19,10 +26,9 @@ BATCH_QUERIES = 1024
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
 VISITOR_THRESHOLD = 16 * BATCH_QUERIES
-HIT_THRESHOLD = 32
 CANDIDATE_THRESHOLD = 128
-_HIT_CAPACITY = HIT_THRESHOLD + 4
-_CANDIDATE_CAPACITY = max(CANDIDATE_THRESHOLD + _HIT_CAPACITY * LEAF_ROWS, BATCH_QUERIES) + 16
+SCAN_VISITORS = 64  # A leaf is scanned for this many slots at a time.
+_CANDIDATE_CAPACITY = max(CANDIDATE_THRESHOLD + SCAN_VISITORS * LEAF_ROWS, BATCH_QUERIES) + 16
 
 QUERY = StructType(
     "Query",
@@ -31,17 +37,14 @@ QUERY = StructType(
     excluded_row_id=int64,
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
+    home_column=int32,  # a cell that only the home round searches, or -1
+    clearance=float32,  # of the home cell; from the query itself once it has been projected
 )
 # A query projected into the current cell.
 SLOT = StructType(
     "Slot",
     reach=float32,  # the query's bound plus `error`
-    factor=float32,
-    bias=int32,
     term=float32,
-    residual_factor=float32,
-    head_bias=int32,
-    tail_factor=float32,
     residual_low=float32,
     residual_high=float32,
     error=float32,  # of the int8 coordinates
@@ -54,19 +57,19 @@ SLOT = StructType(
     nibble_error=float32,
     anchor=int32,  # the group with the nearest center, if the cell has planes
     query=int32,
+    seed_row=int32,  # already verified in the current segment, or -1
     best_candidate=int32,
     has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
+# What turns a stage's integer products and tail norms into terms of a squared distance.
+SLOT_STAGE = StructType("SlotStage", factor=float32, bias=int32, tail_factor=float32, padding=int32)
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
-# The rows of one leaf that passed the scan for the slot `visitors[position]`.
-HIT = StructType("Hit", mask=int64, position=int32, leaf=int32)
 CANDIDATE = StructType("Candidate", slot=int32, row=int32, score=float32, error=float32)
 COUNTERS = StructType(
     "Counters",
     projections=int64,
     slots=int64,
-    head_scans=int64,
     code_bytes=int64,
     leaf_scans=int64,
     multiplications=int64,
@@ -76,7 +79,7 @@ COUNTERS = StructType(
 WORKSPACE = StructType(
     "Workspace",
     counters=COUNTERS,
-    queries=QUERY,
+    queries=QUERY,  # those of the current search
     center_buffers=CENTER_BUFFERS,
     center_scores=CPointer(float32),  # [query][cell of any part]
     radii=CPointer(float32),  # [cell of any part]
@@ -87,9 +90,11 @@ WORKSPACE = StructType(
     projection=PROJECTION,
     slots=SLOT,
     slot_points=CPointer(float32),
-    slot_codes=CPointer(int8),
+    slot_stages=SLOT_STAGE,  # [stage][slot]
+    slot_codes=CPointer(int8),  # [stage][slot][axis]
     slot_offsets=CPointer(int8),
-    plane_patches=CPointer(float32),
+    sketches=CPointer(float32),
+    open_queries=CPointer(int64),  # those that their home cell did not settle
     plane_scores=CPointer(float32),
     group_bounds=CPointer(float32),  # [group / 16][slot][16]
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
@@ -98,8 +103,7 @@ WORKSPACE = StructType(
     leaf_masks=CPointer(int32),
     visits=VISIT,
     visitors=CPointer(int32),
-    hits=HIT,
-    hit_products=CPointer(float32),
+    scan_sums=CPointer(float32),
     candidates=CANDIDATE,
     pending=CPointer(int32),
 )
@@ -109,25 +113,24 @@ SEARCH = StructType(
     workspace=WORKSPACE,
     part_count=int64,
     parts=PART,
+    homes=HOMES,
     column_count=int64,  # cells of all parts, each part padded to a multiple of 64
     dimension=int64,
     patches=CPointer(float32),
     patch_count=int64,
-    distances=CPointer(float64),
-    row_ids=CPointer(int64),
-    excluded_row_ids=CPointer(int64),
+    queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
 )
 
-_idle_workspaces: deque[tuple[list[int], Struct]] = deque(maxlen=64)
+_idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
 
 
 def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
     return create_struct(
         WORKSPACE,
         counters=COUNTERS.allocate(1),
-        queries=QUERY.allocate(BATCH_QUERIES),
+        queries=QUERY.allocate(0),
         center_buffers=allocate_center_buffers(width),
         center_scores=allocate_aligned(BATCH_QUERIES * column_count, np.float32),
         radii=allocate_aligned(column_count, np.float32),
@@ -137,9 +140,11 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         projection=allocate_projection(width),
         slots=SLOT.allocate(BATCH_QUERIES),
         slot_points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
+        slot_stages=SLOT_STAGE.allocate(MAX_STAGE_COUNT * BATCH_QUERIES),
         slot_codes=allocate_aligned(BATCH_QUERIES * width, np.int8),
         slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
-        plane_patches=allocate_aligned(CENTER_BATCH_ROWS * width, np.float32),
+        sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
+        open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
         group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
         slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),
@@ -148,24 +153,25 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         leaf_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         visits=VISIT.allocate(VISIT_THRESHOLD + BOX_LANES),
         visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 16, np.int32),
-        hits=HIT.allocate(_HIT_CAPACITY),
-        hit_products=allocate_aligned(_HIT_CAPACITY * LEAF_ROWS, np.float32),
+        scan_sums=allocate_aligned((SCAN_VISITORS + 1) * LEAF_ROWS, np.float32),
         candidates=CANDIDATE.allocate(_CANDIDATE_CAPACITY),
         pending=allocate_aligned(_CANDIDATE_CAPACITY, np.int32),
     )
 
 
-@contextmanager
-def borrow_workspace(width: int, column_count: int, plane_column_count: int) -> Iterator[Struct]:
-    """Lend a workspace to one thread. Reuse avoids page faults on several megabytes per call."""
-    sizes, workspace = [0, 0, 0], None
+def acquire_workspace(min_sizes: tuple[int, ...]) -> tuple[tuple[int, ...], Struct]:
+    """Return a workspace and its sizes. Reuse avoids page faults on several megabytes per call."""
     with suppress(IndexError):
         sizes, workspace = _idle_workspaces.pop()
-    needed_sizes = list(map(max, sizes, (width, column_count, plane_column_count)))
-    if workspace is None or needed_sizes != sizes:
-        workspace = _allocate_workspace(*needed_sizes)
-    yield workspace
-    _idle_workspaces.append((needed_sizes, workspace))
+        min_sizes = tuple(map(max, sizes, min_sizes))
+        if min_sizes == sizes:
+            return sizes, workspace
+    return min_sizes, _allocate_workspace(*min_sizes)
+
+
+def release_workspace(sizes: tuple[int, ...], workspace: Struct) -> None:
+    """Return the result of `acquire_workspace` to the pool."""
+    _idle_workspaces.append((sizes, workspace))
 
 
 def collect_counters() -> dict[str, int]:

@@ -231,6 +231,8 @@ class Admission:
         self._marker_path.unlink(missing_ok=True)
         trigger_failpoint("rejoin-after-verdict")
         await self._check_membership()
+        # Fails each upload or commit in progress that has counted a copy on the old disk.
+        await self._metadata.transact(puts={keys.DISK_RESETS + self._config.node_id: b""})
         await self._repair_blobs()
         trigger_failpoint("rejoin-after-repair")
 

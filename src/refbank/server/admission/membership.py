@@ -77,9 +77,11 @@ class Membership:
             members = self.decode_members(seen)
             if (changed := await change(members, seen)) == members:
                 return
+            puts = {keys.MEMBERS: msgspec.json.encode(changed), keys.CATALOG_CHANGED: b"1"}
+            removed = [m for m in members if m.group is not None and m not in changed]
+            puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
             result = await self._metadata.transact(
-                conditions={keys.MEMBERS: seen.get_revision(keys.MEMBERS)},
-                puts={keys.MEMBERS: msgspec.json.encode(changed), keys.CATALOG_CHANGED: b"1"},
+                conditions={keys.MEMBERS: seen.get_revision(keys.MEMBERS)}, puts=puts
             )
             if result.succeeded:
                 return

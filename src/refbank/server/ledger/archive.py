@@ -81,9 +81,15 @@ class Archive:
 
     async def replicate_blobs(
         self, digests: Sequence[str], head_version: int, *, wait_for_all: bool
-    ) -> None:
-        """Send local blobs to the whole storage group; return once a majority has them."""
+    ) -> list[str]:
+        """Send local blobs to the whole storage group; return once a majority has them.
+
+        Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
+        revisions that these keys had before this call, because a node that loses its disk
+        meanwhile refetches only what is already in the ledger.
+        """
         own_id, group = self._peers.member.node_id, self.list_group()
+        majority_count, reset_keys = len(group) // 2 + 1, []
         request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
 
         async def store_on_member(member: Member) -> None:
@@ -92,15 +98,17 @@ class Archive:
             else:
                 path = f"/internal/part-types/{self.name}/blobs"
                 await self._peers.call_peer(member, "POST", path, message=request)
+            reset_keys.append(keys.DISK_RESETS + member.node_id)
 
         await call_until_enough(
             self._peers,
             "replication",
             group,
             store_on_member,
-            lambda succeeded: 2 * len(succeeded) > len(group),
+            lambda succeeded: len(succeeded) >= majority_count,
             group if wait_for_all else (),
         )
+        return reset_keys[:majority_count]
 
     # The chain of committed versions
 

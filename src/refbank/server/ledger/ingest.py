@@ -45,14 +45,17 @@ class Ingest:
 
     async def _read_ledger(self, tail_keys: Sequence[str]) -> TransactionResult:
         """Read tail keys from a quorum, and bring the history up to the head of that instant."""
-        result = await self._coordinator.transact(reads=[self._head_key, *tail_keys])
+        reads = [self._head_key, keys.DISK_RESETS, *tail_keys]
+        result = await self._coordinator.transact(reads=reads)
         await self._archive.catch_up(decode_head(result.records, self._name))
         return result
 
-    async def _append_to_tail(self, seen: TransactionResult, puts: Mapping[str, bytes]) -> bool:
-        """Write the absent keys `puts` if the head is still the one in `seen`."""
+    async def _append_to_tail(
+        self, seen: TransactionResult, puts: Mapping[str, bytes], reset_keys: Sequence[str] = ()
+    ) -> bool:
+        """Write the absent keys `puts` if the head and `reset_keys` are still as in `seen`."""
         conditions = dict.fromkeys([*puts, self._hold_key], 0)
-        conditions[self._head_key] = seen.get_revision(self._head_key)
+        conditions |= {key: seen.get_revision(key) for key in (self._head_key, *reset_keys)}
         result = await self._coordinator.transact(
             conditions=conditions,
             puts={**puts, keys.PENDING + self._name: b"1"},
@@ -120,7 +123,7 @@ class Ingest:
                 blob = await asyncio.to_thread(self._archive.store.write_contribution, vectors)
             trigger_failpoint("ingest-after-local-write")
             head = decode_head(seen.records, self._name)
-            await self._archive.replicate_blobs(
+            reset_keys = await self._archive.replicate_blobs(
                 [blob], head.version if head else 0, wait_for_all=False
             )
             trigger_failpoint("ingest-after-replication")
@@ -135,7 +138,7 @@ class Ingest:
             )
             entry = Contribution(receipt=receipt, blob=blob, residual_radius=query.residual_radius)
             if await self._append_to_tail(
-                seen, dict.fromkeys(tail_keys, msgspec.json.encode(entry))
+                seen, dict.fromkeys(tail_keys, msgspec.json.encode(entry)), reset_keys
             ):
                 trigger_failpoint("ingest-after-ledger-commit")
                 logger.info("acknowledged a contribution", extra={"fields": receipt})

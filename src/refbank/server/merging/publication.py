@@ -71,6 +71,7 @@ class Publication:
                 self._head_key,
                 self._pending_key,
                 keys.FIRST_VERSION,
+                keys.DISK_RESETS,
                 keys.format_entry_prefix(self._name),
             ],
         )
@@ -99,8 +100,8 @@ class Publication:
             # Shipping a draft is wasted if much more input has already arrived.
             latest = Tail.decode((await self._read_tail(hold=False)).records, self._name)
             if latest.subtract(self._merged).row_count <= draft.row_count / 8:
-                await self._distribute_draft(draft)
-                if await self._commit_draft(draft, seen, time.monotonic() - started_at):
+                reset_keys = await self._distribute_draft(draft)
+                if await self._commit_draft(draft, seen, reset_keys, time.monotonic() - started_at):
                     return
             now = time.monotonic()
             seen = await self._read_tail(
@@ -157,19 +158,27 @@ class Publication:
         )
         return draft
 
-    async def _distribute_draft(self, draft: Manifest) -> None:
+    async def _distribute_draft(self, draft: Manifest) -> list[str]:
+        """Return the result of `Archive.replicate_blobs`."""
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
-        await self._archive.replicate_blobs(digests, self._head_version, wait_for_all=True)
+        reset_keys = await self._archive.replicate_blobs(
+            digests, self._head_version, wait_for_all=True
+        )
         self._log_step("replicated a draft")
         trigger_failpoint("publish-after-replication")
         await self._services.placement.stage_version(draft)
         self._log_step("staged a draft")
         trigger_failpoint("publish-after-staging")
+        return reset_keys
 
     async def _commit_draft(
-        self, draft: Manifest, seen: TransactionResult, elapsed_seconds: float
+        self,
+        draft: Manifest,
+        seen: TransactionResult,
+        reset_keys: list[str],
+        elapsed_seconds: float,
     ) -> bool:
-        """Swap the head if the lease, the head and the tail are still those in `seen`."""
+        """Swap the head if the lease, the head, the tail and `reset_keys` are as in `seen`."""
         rate = self._head.merge_rows_per_second if self._head else None
         measured_rate = self._merged.row_count / elapsed_seconds
         # A small merge is mostly fixed cost, so it can show only that the capacity is higher.
@@ -186,7 +195,8 @@ class Publication:
             published_at=time.time(),
             merge_rows_per_second=rate,
         )
-        revisions = {key: seen.get_revision(key) for key in (self._head_key, self._pending_key)}
+        checked_keys = (self._head_key, self._pending_key, *reset_keys)
+        revisions = {key: seen.get_revision(key) for key in checked_keys}
         self.is_committing = True
         result = await self._services.coordinator.write_catalog(
             {**self._lease.condition, **revisions},

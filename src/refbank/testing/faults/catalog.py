@@ -80,6 +80,7 @@ _MOUNTED_DISK_FAULTS: list[Fault] = [
     disk_faults.cut_minority_power,
     disk_faults.cut_all_power,
     station_faults.cut_station_power,
+    membership_faults.fill_plant_disks,
 ]
 
 

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from refbank.testing.faults import audit
+from refbank.testing.faults.disk_faults import keep_disks_full
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
 from refbank.testing.faults.part_types import PART_TYPES, SPREAD
 from refbank.testing.faults.testbed import FaultTestbed
@@ -95,20 +97,36 @@ def _assign_part_types(testbed: FaultTestbed, sites: tuple[str, ...]) -> None:
             part_type.assign_to_sites(testbed.client, sites, audit.LIVENESS_TIMEOUT_SECONDS)
 
 
-def cut_off_plant(testbed: FaultTestbed) -> None:
-    """A plant with its own scoring nodes keeps inspecting without its WAN link, and restarts."""
+@contextlib.contextmanager
+def _add_plant_nodes(testbed: FaultTestbed) -> Iterator[tuple[str, list[int]]]:
+    """Give one plant scoring nodes of its own; yield its site and their indices."""
     site = testbed.rng.choice(testbed.plants).directory.name
     indices = [_add_node(testbed, is_voting=False, site=site) for _ in range(SPREAD.shard_count)]
     _assign_part_types(testbed, (site,))
     _update_endpoints(testbed)
     testbed.expect_publishing()
-    with open_network(testbed) as network:
+    yield site, indices
+    _assign_part_types(testbed, ())
+    for index in indices:
+        _remove_node(testbed, index)
+    _update_endpoints(testbed)
+
+
+def cut_off_plant(testbed: FaultTestbed) -> None:
+    """A plant with its own scoring nodes keeps inspecting without its WAN link, and restarts."""
+    with _add_plant_nodes(testbed) as (site, indices), open_network(testbed) as network:
         separate_hosts(network, [site, *list_hosts(indices)], list_hosts(testbed.voters))
         testbed.expect_publishing()
         testbed.kill_nodes(indices)
         testbed.start_nodes(indices)
         testbed.expect_serving()
-    _assign_part_types(testbed, ())
-    for index in indices:
-        _remove_node(testbed, index)
-    _update_endpoints(testbed)
+
+
+def fill_plant_disks(testbed: FaultTestbed) -> None:
+    """A plant's scoring nodes answer, but stay below the floors that its stations' syncs raise."""
+    with (
+        _add_plant_nodes(testbed) as (_, indices),
+        keep_disks_full([testbed.get_disk(index) for index in indices]),
+    ):
+        for _ in range(3):
+            testbed.expect_publishing()

@@ -279,6 +279,21 @@ def test_wrong_nearest_row(cluster):
     cluster.assert_caught("P3", "not the nearest")
 
 
+def test_excluded_rows(cluster):
+    nearest = cluster.score()
+    vector_ids, rows = cluster.banks[nearest.version]
+    matrix = compute_distance_matrix(unpack_array(nearest.patches), rows)
+    cluster.tamper(
+        nearest,
+        excluded_ids=nearest.vector_ids,
+        distances=pack_array(np.sort(matrix)[:, 1]),
+        vector_ids=pack_array(vector_ids[np.argsort(matrix)[:, 1]]),
+    )
+    assert check_history(cluster.events).violations == []
+    cluster.score(excluded_ids=nearest.vector_ids)
+    cluster.assert_caught("P3", "wrong distances")
+
+
 def test_top_count_that_omits_the_maximum(cluster):
     score = cluster.score(top_count=2 * ROW_COUNT - 1)
     distances = unpack_array(score.distances)

@@ -94,6 +94,7 @@ class Score(_Event, frozen=True, kw_only=True):
     vector_ids: bytes | None = None
     requested_version: int | None = None
     top_count: int | None = None
+    excluded_ids: bytes | None = None  # for each patch, the vector ID of a row that it ignores
 
 
 class ManifestRead(_Event, frozen=True, kw_only=True):

@@ -29,7 +29,14 @@ def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
     if distances.shape != (len(patches),):
         yield Violation("P3", f"{prefix}: {distances.shape} distances for {len(patches)} patches")
         return
-    expected = reference.compute_nearest_distances(patches, bank.rows)
+    excluded_ids, excluded_indices = np.full(len(patches), -1), None
+    if score.excluded_ids is not None:
+        excluded_ids = unpack_array(score.excluded_ids)
+        is_row = np.isin(excluded_ids, bank.vector_ids)
+        excluded_indices = np.where(is_row, np.searchsorted(bank.vector_ids, excluded_ids), -1)
+    expected = reference.compute_nearest_distances(
+        patches, bank.rows, excluded_indices=excluded_indices
+    )
     is_present = ~np.isnan(distances)
     expected_count = min(score.top_count or len(patches), len(patches))
     if is_present.sum() != expected_count:
@@ -44,7 +51,10 @@ def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
             f"{distances[wrong[0]]}, expected {expected[wrong[0]]}",
         )
     elif score.vector_ids is not None:
+        is_present &= np.isfinite(expected)  # Otherwise the patch excludes the only row.
         vector_ids = unpack_array(score.vector_ids)[is_present]
+        if (vector_ids == excluded_ids[is_present]).any():
+            yield Violation("P3", f"{prefix}: vector_ids names an excluded row, or none")
         if not np.isin(vector_ids, bank.vector_ids).all():
             yield Violation("P3", f"{prefix}: vector_ids names rows outside the version")
             return

@@ -17,10 +17,16 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
 from refbank.testing.history import events
 from refbank.testing.history.events import HistoryWriter, compute_rows_digest, pack_array
+from refbank.vectors import Vectors
+
+
+def _flatten_to_rows(array: ArrayLike) -> Vectors:
+    rows = np.asarray(array, np.float32)
+    return rows.reshape(-1, rows.shape[-1])
 
 
 class RecordingClient(Client):
-    """A Client that writes to `history` what it sends and receives. Arrays must be 2-D."""
+    """A Client that writes to `history` what it sends and receives."""
 
     def __init__(
         self, history: HistoryWriter, endpoints: Sequence[str], token: str, **options: Any
@@ -32,7 +38,7 @@ class RecordingClient(Client):
     def submit_contribution(
         self, part_type: str, vectors: ArrayLike, *, station_id: str, sequence: int, **options: Any
     ) -> Receipt:
-        rows = np.asarray(vectors, np.float32)
+        rows = _flatten_to_rows(vectors)
         identity: dict[str, Any] = {"station_id": station_id, "sequence": sequence}
         self._record_event(
             events.Submission(part_type=part_type, vectors=pack_array(rows), **identity)
@@ -69,18 +75,20 @@ class RecordingClient(Client):
     def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
         started_at = time.monotonic()
         result = super().score_patches(part_type, patches, **options)
+        excluded_ids = options.get("excluded_vector_ids")
         self._record_event(
             events.Score(
                 part_type=part_type,
                 session=self._session,
                 started_at=started_at,
-                patches=pack_array(np.asarray(patches, np.float32)),
+                patches=pack_array(_flatten_to_rows(patches)),
                 version=result.version,
                 distances=pack_array(result.distances),
                 digest=result.digest,
                 vector_ids=pack_array(result.vector_ids),
                 requested_version=options.get("version"),
                 top_count=options.get("top_count"),
+                excluded_ids=None if excluded_ids is None else pack_array(np.ravel(excluded_ids)),
             )
         )
         return result

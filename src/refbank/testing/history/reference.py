@@ -12,16 +12,17 @@ _CANDIDATE_MARGIN = 1e-11  # relative to squared norms; far above the rounding o
 
 
 def compute_nearest_distances(
-    queries: NDArray[Any], rows: NDArray[Any], *, skip_diagonal: bool = False
+    queries: NDArray[Any], rows: NDArray[Any], *, excluded_indices: NDArray[Any] | None = None
 ) -> NDArray[np.float64]:
     """Return the distance from each query to its nearest row; infinity without rows.
 
     A matrix product shortlists the rows within rounding error of the minimum, and their distances
-    are then computed from coordinate differences. With `skip_diagonal`, query i ignores row i.
+    are then computed from coordinate differences. Query i ignores the row with the index
+    `excluded_indices[i]`, unless that is negative.
     """
     queries, rows = queries.astype(np.float64), rows.astype(np.float64)
     nearest = np.full(len(queries), np.inf)
-    if len(rows) <= skip_diagonal:
+    if len(rows) == 0:
         return nearest
     row_norms = np.square(rows).sum(axis=1)
     block_size = max(1, _BLOCK_ELEMENT_COUNT // len(rows))
@@ -29,11 +30,14 @@ def compute_nearest_distances(
         block = queries[start : start + block_size]
         estimates = block @ (-2 * rows.T)
         estimates += row_norms
-        if skip_diagonal:
-            estimates[np.arange(len(block)), start + np.arange(len(block))] = np.inf
+        if excluded_indices is not None:
+            excluded = excluded_indices[start : start + block_size]
+            estimates[excluded >= 0, excluded[excluded >= 0]] = np.inf
         margins = _CANDIDATE_MARGIN * (np.square(block).sum(axis=1) + row_norms.max())
         is_candidate = estimates <= (estimates.min(axis=1) + margins)[:, None]
-        query_indices, row_indices = np.divmod(np.flatnonzero(is_candidate), len(rows))
+        candidates = np.flatnonzero(is_candidate)
+        candidates = candidates[np.isfinite(estimates.flat[candidates])]
+        query_indices, row_indices = np.divmod(candidates, len(rows))
         distances = np.linalg.norm(block[query_indices] - rows[row_indices], axis=1)
         np.minimum.at(nearest, start + query_indices, distances)
     return nearest
@@ -45,7 +49,8 @@ def compute_coverage_radius(vectors: NDArray[Any], rows: NDArray[Any]) -> float:
 
 def compute_separation(rows: NDArray[Any]) -> float:
     """Return the least distance between two rows; infinity with fewer than 2 rows."""
-    return float(compute_nearest_distances(rows, rows, skip_diagonal=True).min(initial=np.inf))
+    distances = compute_nearest_distances(rows, rows, excluded_indices=np.arange(len(rows)))
+    return float(distances.min(initial=np.inf))
 
 
 def compute_greedy_radius(vectors: NDArray[Any], count: int) -> float:

@@ -8,6 +8,7 @@ which the ledger holds, so a record of another blob or another offset fails too.
 
 from __future__ import annotations
 
+import functools
 import os
 from typing import Any, NoReturn
 
@@ -40,6 +41,7 @@ ContributionTable = NDArray[np.void]
 
 _KIND = "contribution"
 _MULTIPLIERS = np.frombuffer(blake3(b"refbank rows").digest(8 * (MAX_DIMENSION + 1)), "<u8") | 1
+_CACHED_FILE_COUNT = 2**14
 _BATCH_BYTES = 4 * 2**20
 _MAX_GAP_BYTES = 8192  # reading across a smaller gap costs less than another system call
 
@@ -75,7 +77,7 @@ def read_contribution(blobs: BlobStore, digest: str) -> Vectors:
 
 
 class VectorReader:
-    """Reads acknowledged vectors by ID. It keeps nothing in memory but the table."""
+    """Reads acknowledged vectors by ID. It keeps no vectors in memory."""
 
     def __init__(self, blobs: BlobStore, table: ContributionTable, dimension: int) -> None:
         self._blobs, self._table, self.dimension = blobs, table, dimension
@@ -83,6 +85,14 @@ class VectorReader:
         first_id = int(self._first_ids[0]) if len(table) else 0
         self._id_range = range(first_id, first_id + int(table["row_count"].sum()))
         self._record_bytes = 4 * (dimension + 2)
+        self._get_file = functools.lru_cache(_CACHED_FILE_COUNT)(self._describe_file)
+
+    def _describe_file(self, owner: int) -> tuple[str, bytes]:
+        """Return the path and the expected header of the blob of contribution `owner`."""
+        entry = self._table[owner]
+        shape = (int(entry["row_count"]), self.dimension + 2)
+        path = self._blobs.get_path(entry["blob"].tobytes().hex())
+        return str(path), encode_segment_header(_KIND, {"records": ("<u4", shape)})
 
     def read_vectors(self, vector_ids: VectorIds) -> Vectors:
         """Return the verified rows of `vector_ids`, which may be in any order."""
@@ -128,14 +138,11 @@ class VectorReader:
         return records[:, :-2].view(np.float32)
 
     def _read_runs(self, owner: int, runs: list[list[int]], buffer: memoryview) -> None:
-        entry = self._table[owner]
-        shape = (int(entry["row_count"]), self.dimension + 2)
-        header = encode_segment_header(_KIND, {"records": ("<u4", shape)})
-        digest = entry["blob"].tobytes().hex()
+        path, header = self._get_file(owner)
         try:
-            descriptor = os.open(self._blobs.get_path(digest), os.O_RDONLY)
+            descriptor = os.open(path, os.O_RDONLY)
         except FileNotFoundError:
-            raise MissingBlobError(digest) from None
+            self._reject_blob(self._table[owner])
         try:
             is_complete = os.pread(descriptor, len(header), 0) == header and all(
                 os.preadv(descriptor, [buffer[start:end]], len(header) + offset) == end - start
@@ -144,7 +151,7 @@ class VectorReader:
         finally:
             os.close(descriptor)
         if not is_complete:
-            self._reject_blob(entry)
+            self._reject_blob(self._table[owner])
 
     def _reject_blob(self, entry: Any) -> NoReturn:
         """Raise MissingBlobError for a corrupt blob, and InvalidInputError for an intact one."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from refbank.banks.row_changes import subtract_ids
 from refbank.banks.shards import LoadedShard, combine_deltas, write_base, write_delta
+from refbank.coreset.state import find_positions
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.routing import Router
@@ -97,12 +98,16 @@ class LayoutWriter:
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)
 
     def update_layout(
-        self, base: Manifest, base_shard_ids: Sequence[VectorIds], row_ids: VectorIds
+        self,
+        base: Manifest,
+        base_shard_ids: Sequence[VectorIds],
+        row_ids: VectorIds,
+        added_ids: VectorIds,
+        removed_ids: VectorIds,
     ) -> BankLayout:
         """Return the layout of `row_ids`, given the rows of each shard of `base`, all ascending."""
-        added_ids = subtract_ids(row_ids, np.sort(np.concatenate(base_shard_ids)))
-        removed = [subtract_ids(ids, row_ids) for ids in base_shard_ids]
-        change_count = base.router_change_count + len(added_ids) + sum(map(len, removed))
+        removed = [removed_ids[find_positions(ids, removed_ids) >= 0] for ids in base_shard_ids]
+        change_count = base.router_change_count + len(added_ids) + len(removed_ids)
         if change_count > base.router_row_count:
             return self.create_layout(row_ids)
         added = self._split_rows(Router.decode(self._blobs.read(base.router)), added_ids)

@@ -18,7 +18,12 @@ from refbank.banks.contributions import CONTRIBUTION_DTYPE, VectorReader
 from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
-from refbank.banks.row_changes import compute_rows_digest, replay_row_changes, write_row_changes
+from refbank.banks.row_changes import (
+    compute_rows_digest,
+    replay_row_changes,
+    subtract_ids,
+    write_row_changes,
+)
 from refbank.banks.runs import StoredRun
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.shards import LoadedShard, load_shard
@@ -206,11 +211,12 @@ def build_draft(
     trigger_failpoint("draft-after-repair")
 
     row_ids = result.state.get_member_ids()
+    changes = result.state.compare_members(checkpoint.state)
     writer = LayoutWriter(blobs, part_type, reader.read_vectors, thread_count)
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
     else:
-        layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids)
+        layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids, *changes)
     for digest in _cached_shards.keys() - {shard.base for shard in layout.shards}:
         del _cached_shards[digest]
     _cached_shards.update({shard.layout.base: shard for shard in writer.indexed_shards})
@@ -227,10 +233,9 @@ def build_draft(
 
     parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
     previous_digest = parent.digest if parent else None
-    if parent is base:
-        parent_ids = checkpoint.state.get_member_ids()
-    else:
+    if parent is not base:
         parent_ids = replay_row_changes(blobs, parent) if parent else row_ids[:0]
+        changes = subtract_ids(row_ids, parent_ids), subtract_ids(parent_ids, row_ids)
     chunk_digest = blobs.write([ledger.encode_chunk(distances)])
     binding = compute_binding(rows_digest, previous_digest, chunk_digest)
     level_radii = zip_longest(
@@ -262,7 +267,7 @@ def build_draft(
         ),
         retraction_gap=retraction_gap,
         ledger=chunk_digest,
-        row_changes=write_row_changes(blobs, parent, parent_ids, row_ids),
+        row_changes=write_row_changes(blobs, parent, row_ids, *changes),
         router=layout.router,
         shards=layout.shards,
         checkpoint=write_checkpoint(blobs, checkpoint, result.state, binding),

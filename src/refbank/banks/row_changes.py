@@ -39,9 +39,12 @@ def read_row_changes(blobs: BlobStore, digest: str) -> Arrays:
 
 
 def write_row_changes(
-    blobs: BlobStore, parent: Manifest | None, parent_ids: VectorIds, row_ids: VectorIds
+    blobs: BlobStore,
+    parent: Manifest | None,
+    row_ids: VectorIds,
+    added: VectorIds,
+    removed: VectorIds,
 ) -> str:
-    added, removed = subtract_ids(row_ids, parent_ids), subtract_ids(parent_ids, row_ids)
     cost = len(added) + len(removed) + _RECORD_COST
     if parent is not None:
         cost += int(read_row_changes(blobs, parent.row_changes)["replay_cost"])

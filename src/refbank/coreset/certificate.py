@@ -12,7 +12,7 @@ FIRST_RESCORE_COUNT = 64
 
 
 def find_closest_members(bank: WorkingBank, count: int) -> Indices:
-    """Return the slots of up to `count` members with the least distances, ascending.
+    """Return the slots of the members with the least distances, ascending: `count` / 2 to `count`.
 
     Each one's neighbor is a member, and the first one attains the separation.
     """
@@ -23,8 +23,9 @@ def find_closest_members(bank: WorkingBank, count: int) -> Indices:
         window = window[columns.neighbor_ids[window] >= 0]
         window = window[np.argsort(columns.distances[window], kind="stable")]
         is_stale = bank.members.find_slots(columns.neighbor_ids[window]) < 0
-        if not is_stale[:count].any():
-            return window[:count]
+        current_count = int(is_stale.argmax()) if is_stale.any() else count
+        if 2 * current_count >= count:
+            return window[: min(current_count, count)]
         stale = window[is_stale]
         columns.neighbor_ids[stale], columns.distances[stale] = -1, np.inf
         bank.rescore_members(stale)

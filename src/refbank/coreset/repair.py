@@ -150,8 +150,10 @@ class _Repair:
         return self._capacity - self._bank.members.count
 
     def _compute_threshold(self) -> float:
-        """Return the distance above which a vector is uncovered."""
-        return 0.0 if self._free_count else self._slack * compute_separation(self._bank)
+        """Return a distance up to which a vector is covered; tight after `compute_separation`."""
+        if self._free_count:
+            return 0.0
+        return self._slack * float(self._bank.members.columns.distances.min())
 
     def insert_proposal(self, proposal: Summary) -> None:
         resident = self._bank.resident
@@ -170,12 +172,13 @@ class _Repair:
         """Insert uncovered vectors, or load cells that may hold some. Return False if done."""
         bank = self._bank
         bank.load_orphans()
-        threshold, cell_radius = self._compute_threshold(), bank.compute_cell_radius()
+        cell_radius = bank.compute_cell_radius()
         # Farthest first: a resident vector waits while a cell may hold a farther one.
-        floor = max(threshold, float(np.nextafter(cell_radius, 0.0)))
+        floor = max(self._compute_threshold(), float(np.nextafter(cell_radius, 0.0)))
         if self._insert_uncovered(np.arange(len(bank.resident.vector_ids)), floor):
             return True
-        if cell_radius <= threshold:
+        compute_separation(bank)
+        if cell_radius <= (threshold := self._compute_threshold()):
             return False
         self._cell_count = min(max(4 * self._cell_count, self._free_count), self._capacity)
         bank.load_widest_cells(self._cell_count, threshold)
@@ -188,6 +191,8 @@ class _Repair:
             # Selection only lowers distances, so no more swaps than these can be improvements.
             distances = self._find_largest_distances(positions, threshold)
             evicted_ids, pair_distance = self._choose_evictions(distances)
+            if len(evicted_ids) == 0:
+                return False
             count, threshold = len(evicted_ids), max(threshold, self._slack * pair_distance)
         candidates = self._select_candidates(positions, threshold)
         if len(candidates.vector_ids) == 0:

@@ -110,6 +110,17 @@ class CoverageState:
         no_ranges = np.empty((0, 2), np.int64)
         return cls(0, Members.create_free(0), Assignments.concatenate([]), (), 0, no_ranges)
 
+    def compare_members(self, earlier: CoverageState) -> tuple[VectorIds, VectorIds]:
+        """Return the ascending IDs of the rows added and removed since the ancestor `earlier`."""
+        old_ids = earlier.members.vector_ids
+        new_ids, appended_ids = np.split(self.members.vector_ids, [len(old_ids)])
+        slots = np.flatnonzero(new_ids != old_ids)
+        # With -1 on both sides, free slots cancel out.
+        old_ids, new_ids = np.r_[old_ids[slots], -1], np.r_[new_ids[slots], appended_ids, -1]
+        old_ids, new_ids = np.sort(old_ids), np.sort(new_ids)
+        added_ids = new_ids[find_positions(old_ids, new_ids) < 0]
+        return added_ids, old_ids[find_positions(new_ids, old_ids) < 0]
+
     def get_member_ids(self) -> VectorIds:
         """Return the ascending IDs of the bank rows."""
         return np.sort(self.members.vector_ids[self.members.vector_ids >= 0])

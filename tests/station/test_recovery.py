@@ -99,7 +99,9 @@ def test_a_lost_or_old_disk_continues_with_unused_sequences(line):
     assert line.compute_distances(np.concatenate(batches)).max() == 0
 
 
-def test_an_old_disk_does_not_bring_back_a_retracted_batch(line):
+@pytest.mark.parametrize("clock_offset_seconds", [-86_400, 86_400])
+def test_an_old_disk_does_not_bring_back_a_retracted_batch(line, clock_offset_seconds):
+    line.now += clock_offset_seconds
     line.create_part_type()
     line.publish_vectors(line.sample_patches(10))
     with line.open_station() as station:
@@ -112,7 +114,28 @@ def test_an_old_disk_does_not_bring_back_a_retracted_batch(line):
     with line.open_station(directory_name="backup") as station:
         assert line.sync_station(station) == []
         station.add_approved_patches(line.sample_patches(7))
+    with line.open_station(directory_name="backup") as station:
         assert [receipt.row_count for receipt in line.sync_station(station)] == [7]
+
+
+@pytest.mark.parametrize("evicts_batch", [False, True])
+def test_a_retraction_after_the_retention_period_quarantines_a_second_image(line, evicts_batch):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(2000))
+    defect = line.sample_patches(1, offset=3)
+    with line.open_station(retention_seconds=3600, disk_budget_bytes=2**20) as station:
+        station.add_approved_patches(np.repeat(defect, 12_000, axis=0))
+        (receipt,) = line.sync_station(station)
+        for _ in range(3):
+            assert line.sync_station(station) == []
+        station.add_approved_patches(defect + 0.001)
+        if evicts_batch:
+            assert line.sync_station(station) == []
+            station.add_approved_patches(np.repeat(line.export_bank()[:1], 12_000, axis=0))
+            assert station.get_state().patch_count == 12_001
+        line.retract_contribution(receipt)
+        line.settle_stations(station)
+    assert line.compute_distances(defect) > 2
 
 
 def test_offline_it_summarizes_against_its_own_points_and_never_passes(
@@ -187,7 +210,11 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
     line, options = private_line, {"retention_seconds": 24 * 3600}
     line.create_part_type()
     line.publish_vectors(line.sample_patches(2000))
+    with line.open_station(**options) as station:
+        station.add_approved_patches(line.sample_patches(1, offset=-3))
+        (backed_up_receipt,) = line.sync_station(station)
     run_command(private_cluster, "backup", tmp_path / "backup")
+    line.retract_contribution(backed_up_receipt)
     expired, retracted, retained, withheld = (line.sample_patches(1, x) for x in (3, 6, 9, 12))
     line.publish_vectors(withheld)
     with line.open_station(**options) as station:
@@ -210,6 +237,8 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
         with line.open_station(**options) as station:
             resent, _ = line.sync_station(station)
             assert (resent.digest, resent.sequence) == (lost_receipt.digest, lost_receipt.sequence)
+            suspect_ids = station.get_state().suspect_contribution_ids
+            assert suspect_ids == [backed_up_receipt.contribution_id]
             verdict = station.inspect_part(np.concatenate([expired, retracted, retained, withheld]))
     assert verdict.version > lost_version
     assert (verdict.distances == 0).tolist() == [False, False, True, True]

@@ -27,8 +27,7 @@ CREATE TABLE properties (encoded BLOB NOT NULL);
 CREATE TABLE arrays (
     array_id INTEGER PRIMARY KEY AUTOINCREMENT, digest TEXT NOT NULL, data BLOB NOT NULL);
 CREATE TABLE batches (
-    batch_id INTEGER PRIMARY KEY AUTOINCREMENT, approved_at REAL NOT NULL,
-    is_quarantined INTEGER NOT NULL DEFAULT 0);
+    batch_id INTEGER PRIMARY KEY AUTOINCREMENT, is_quarantined INTEGER NOT NULL DEFAULT 0);
 CREATE TABLE segments (
     array_id INTEGER PRIMARY KEY, batch_id INTEGER NOT NULL, row_count INTEGER NOT NULL,
     waiting_count INTEGER NOT NULL, residual_radius REAL, scored_version INTEGER NOT NULL);
@@ -57,6 +56,8 @@ class Properties(msgspec.Struct, kw_only=True):
     newest_version: tuple[int, str] | None = None  # that a covering row may come from
     discarded_patch_count: int = 0  # were still waiting when the disk budget evicted them
     discarded_radius: float = 0.0  # residual radius of all evicted segments
+    # Own contributions that the outbox lacks, up to each version, come from batches up to its ID.
+    last_batch_id_by_unknown_version: dict[int, int] = {}
 
 
 def compute_digest(vectors: Vectors) -> str:

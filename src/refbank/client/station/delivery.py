@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import logging
 
+import numpy as np
+
 from refbank.client.station.database import Database, compute_digest
 from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.reference_set import PatchState, ReferenceSet
@@ -45,17 +47,26 @@ class Delivery:
         listed = {record.receipt.digest: record for record in records}
         entries = self._outbox.list_entries()
         for entry in entries:
-            if entry.digest in listed:
-                self._apply_record(entry, listed[entry.digest])
+            record = listed.get(entry.digest)
+            if record and entry.receipt and entry.is_retracted and record.retraction is None:
+                self._refresh_entry(entry)  # The retraction is unpublished, or a restore lost it.
+            elif record is not None:
+                self._apply_record(entry, record)
             elif entry.receipt is not None and entry.array_id is not None:
                 self._refresh_entry(entry)
-        for digest in listed.keys() - {entry.digest for entry in entries}:
-            if listed[digest].retraction is not None:
-                self._quarantine_unknown(listed[digest].receipt)
+        unknown_digests = listed.keys() - {entry.digest for entry in entries}
+        self._quarantine_unknown([listed[digest] for digest in unknown_digests])
 
     def _apply_record(self, entry: OutboxEntry, record: ContributionRecord) -> None:
         if record.retraction is not None and not entry.is_retracted:
-            self._quarantine_entry(entry)
+            self._quarantine_entry(entry, record)
+        elif record.retraction is None and entry.is_retracted:
+            logger.error(
+                "a restore has undone the retraction of contribution_id=%s; retract it again",
+                record.receipt.contribution_id,
+            )
+            entry.is_retracted = False
+            self._outbox.write_entry(entry)
         if (entry.receipt, entry.version) != (record.receipt, record.version):
             is_new = entry.receipt is None
             entry.receipt, entry.version = record.receipt, record.version
@@ -78,31 +89,49 @@ class Delivery:
         else:
             self._apply_record(entry, record)
 
-    def _quarantine_entry(self, entry: OutboxEntry) -> None:
-        """Quarantine the batches behind a retracted entry, and the patches that it covered."""
+    def _quarantine_entry(self, entry: OutboxEntry, record: ContributionRecord) -> None:
+        """Quarantine the batches behind a retracted entry, and the patches that it covered.
+
+        Another image of the same defect may have been withheld in a batch of its own.
+        """
         logger.warning("sequence=%d is retracted: quarantining %s", entry.sequence, entry.batch_ids)
         reference_set = self._reference_set
-        reference_set.quarantine_batches(entry.batch_ids)
+        if (vectors := self._outbox.read_vectors(entry)) is None:
+            vectors = reference_set.read_sent_patches(entry.batch_ids)
+        index = None if vectors is None else ExactIndex.build(vectors)
+        radius = max(entry.filter_threshold, self._database.read_properties().filter_threshold)
+        for segment in reference_set.read_segments(reference_set.list_array_ids()):
+            withheld = segment.find_withheld()
+            coverage, is_covered = segment.coverage[withheld], np.zeros(len(withheld), np.bool_)
+            if record.first_vector_id is not None:  # This works even if the batches are evicted.
+                offsets = coverage["vector_id"] - record.first_vector_id
+                is_covered = (offsets >= 0) & (offsets < record.receipt.row_count)
+                is_covered &= coverage["distance"] <= radius
+            patches = reference_set.read_patches(segment.array_id, withheld)
+            if index is not None and patches is not None and len(patches):
+                is_covered |= index.search(patches)[0] <= radius
+            reference_set.set_state(segment.array_id, withheld[is_covered], PatchState.QUARANTINED)
         trigger_failpoint("station-during-quarantine")
-        if (vectors := self._outbox.read_vectors(entry)) is not None:
-            # Another image of the same defect may have been withheld in a batch of its own.
-            index = ExactIndex.build(vectors)
-            radius = max(entry.filter_threshold, self._database.read_properties().filter_threshold)
-            for segment in reference_set.read_segments(reference_set.list_array_ids()):
-                withheld = segment.find_withheld()
-                patches = reference_set.read_patches(segment.array_id, withheld)
-                if patches is not None and len(patches):
-                    covered = withheld[index.search(patches)[0] <= radius]
-                    reference_set.set_state(segment.array_id, covered, PatchState.QUARANTINED)
+        reference_set.quarantine_batches(entry.batch_ids)
         entry.is_retracted = True
         self._outbox.delete_vectors(entry)
 
-    def _quarantine_unknown(self, receipt: Receipt) -> None:
-        """An old disk lacks the entry, so any batch from before its receipt may be behind it."""
-        batch_ids = self._reference_set.list_batch_ids(receipt.acknowledged_at)
-        if new_ids := set(batch_ids) - set(self._reference_set.list_quarantined_batch_ids()):
-            logger.warning("sequence=%d is retracted: quarantining %s", receipt.sequence, new_ids)
-            self._reference_set.quarantine_batches(new_ids)
+    def _quarantine_unknown(self, records: list[ContributionRecord]) -> None:
+        """An old disk lacks their entries, so any batch that it held may be behind `records`."""
+        newest_version = max((record.version or 0 for record in records), default=0)
+        with self._database.update_properties() as properties:
+            limits = properties.last_batch_id_by_unknown_version
+            if newest_version > max(limits, default=0):
+                limits[newest_version] = self._reference_set.last_batch_id_at_open
+        for record in records:
+            if record.retraction is None:
+                continue
+            limit = limits[min(version for version in limits if version >= (record.version or 0))]
+            batch_ids = {i for i in self._reference_set.list_batch_ids() if i <= limit}
+            if new_ids := batch_ids - set(self._reference_set.list_quarantined_batch_ids()):
+                sequence = record.receipt.sequence
+                logger.warning("sequence=%d is retracted: quarantining %s", sequence, new_ids)
+                self._reference_set.quarantine_batches(new_ids)
 
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:
         bank = self._bank

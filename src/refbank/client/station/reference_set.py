@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import enum
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -47,8 +47,9 @@ class ReferenceSet:
 
     def __init__(self, database: Database, disk_budget_bytes: int) -> None:
         self._database, self._disk_budget_bytes = database, disk_budget_bytes
+        self.last_batch_id_at_open = max(self.list_batch_ids(), default=0)
 
-    def add_batch(self, rows: NDArray[Any], approved_at: float) -> int:
+    def add_batch(self, rows: NDArray[Any]) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
         row_bytes = 4 * rows.shape[1]
         segment_size = _SEGMENT_BYTES // row_bytes
@@ -66,7 +67,7 @@ class ReferenceSet:
                     f"disk_budget_bytes={self._disk_budget_bytes} is used up by patches that are "
                     "not yet summarized or sent; call sync_contributions, then retry"
                 )
-            batch_id = self._database.insert_row("batches", None, approved_at, False)
+            batch_id = self._database.insert_row("batches", None, False)
             for start in starts:
                 name = f"patches[{start}:]" if start else "patches"
                 vectors = convert_to_rows(rows[start : start + segment_size], name=name)
@@ -127,6 +128,16 @@ class ReferenceSet:
         vectors = self._database.read_vectors(array_id)
         return None if vectors is None else vectors[row_indices]
 
+    def read_sent_patches(self, batch_ids: Collection[int]) -> Vectors | None:
+        """Return None if no sent patch of the batches is readable."""
+        arrays = [
+            self.read_patches(s.array_id, np.flatnonzero(s.coverage["state"] == PatchState.SENT))
+            for s in self.read_segments(self.list_array_ids())
+            if s.batch_id in batch_ids
+        ]
+        readable = [array for array in arrays if array is not None and len(array)]
+        return np.concatenate(readable) if readable else None
+
     def write_coverage(self, segment: Segment) -> None:
         with self._database.open_transaction():
             self._database.run_query(
@@ -160,9 +171,9 @@ class ReferenceSet:
         patch_count, waiting_count = self._database.run_query(statement)[0]
         return int(patch_count), int(waiting_count)
 
-    def list_batch_ids(self, approved_before: float) -> list[int]:
-        statement = "SELECT batch_id FROM batches WHERE approved_at <= ?"
-        return [batch_id for (batch_id,) in self._database.run_query(statement, approved_before)]
+    def list_batch_ids(self) -> list[int]:
+        statement = "SELECT batch_id FROM batches"
+        return [batch_id for (batch_id,) in self._database.run_query(statement)]
 
     def list_quarantined_batch_ids(self) -> list[int]:
         statement = "SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
@@ -174,7 +185,7 @@ class ReferenceSet:
         with database.open_transaction():
             for batch_id in batch_ids:
                 database.run_query(
-                    "INSERT INTO batches VALUES (?, 0, TRUE) "
+                    "INSERT INTO batches VALUES (?, TRUE) "
                     "ON CONFLICT (batch_id) DO UPDATE SET is_quarantined = TRUE",
                     batch_id,
                 )

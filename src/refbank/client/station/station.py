@@ -185,7 +185,7 @@ class Station:
                 properties.dimension = rows.shape[1]
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
-            return self._reference_set.add_batch(rows, self._clock())
+            return self._reference_set.add_batch(rows)
 
     def sync_contributions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

@@ -16,7 +16,7 @@ from refbank.client.station.recheck import invalidate_covers, score_uncovered
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.summary import POOL_BYTES, Candidates
-from refbank.errors import OverloadedError, UnavailableError
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Receipt
 from refbank.vectors import Vectors
@@ -47,15 +47,18 @@ class Synchronizer:
     ) -> None:
         self._database, self._reference_set = database, reference_set
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
-        self.last_error: UnavailableError | None = None
+        self.last_error: RefbankError | None = None
 
     @contextmanager
-    def _record_unavailability(self) -> Iterator[None]:
+    def _record_errors(self) -> Iterator[None]:
         try:
             yield
         except UnavailableError as error:
             logger.warning("the sync is incomplete, and the next one resumes it: %s", error)
             self.last_error = error
+        except RefbankError as error:
+            self.last_error = error
+            raise
 
     def sync_contributions(self, bank: RemoteBank) -> list[Receipt]:
         database, reference_set, limits = self._database, self._reference_set, self._limits
@@ -66,7 +69,7 @@ class Synchronizer:
             self._refill_budget(properties, started_at)
         available_count = int(limits.upload_vectors_per_hour - properties.spent_vector_count)
         has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
-        with self._record_unavailability():
+        with self._record_errors():
             head = bank.read_head()
             delivery.reconcile_ledger(head)
             delivery.send_entries()
@@ -80,7 +83,7 @@ class Synchronizer:
         if has_budget and not isinstance(self.last_error, OverloadedError):
             self._summarize_patches(array_ids, available_count, delivery.min_sequence)
         if self.last_error is None:
-            with self._record_unavailability():
+            with self._record_errors():
                 delivery.send_entries()
         return delivery.receipts
 

@@ -153,6 +153,8 @@ OPERATIONS = {
 PARAMETER_DESCRIPTIONS = {
     "version": "Exactly this version.",
     "min_version": "The client's floor: the highest version that it has seen.",
+    "excluded_count": "The patch count, if the body ends with one int64 vector ID for each patch: "
+    "a row that the patch ignores.",
     "top_count": "Compute only this many of the largest distances.",
     "extractor_id": "Refused if it differs from the part type's.",
     "sequence": "With part_type and station_id, the identity of the contribution.",

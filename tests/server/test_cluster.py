@@ -21,9 +21,9 @@ def create_vectors(seed, count=200):
     return (centers[rng.integers(0, 12, count)] + rng.normal(size=(count, DIMENSION))).astype("f4")
 
 
-def compute_nearest(patches, bank):
+def compute_nearest(patches, bank, rank=0):
     differences = patches[:, None].astype(np.float64) - bank[None]
-    return np.sqrt(np.square(differences).sum(axis=2)).min(axis=1)
+    return np.sort(np.linalg.norm(differences, axis=2))[:, rank]
 
 
 def wait_until(condition, timeout_seconds=120):
@@ -41,9 +41,12 @@ def publish_vectors(client, name, seed):
 def check_scores(client, name, version=None):
     patches = create_vectors(999, 50)
     result = client.score_patches(name, patches, version=version, timeout_seconds=120)
-    expected = compute_nearest(patches, client.export_vectors(name, version=result.version))
+    bank = client.export_vectors(name, version=result.version)
     assert result.distances.dtype == np.float32
-    np.testing.assert_allclose(result.distances, expected, rtol=1e-6)
+    np.testing.assert_allclose(result.distances, compute_nearest(patches, bank), rtol=1e-6)
+    options = {"version": result.version, "excluded_vector_ids": result.vector_ids}
+    second = client.score_patches(name, patches, timeout_seconds=120, **options)
+    np.testing.assert_allclose(second.distances, compute_nearest(patches, bank, 1), rtol=1e-6)
     return result
 
 

@@ -8,6 +8,8 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 
+from refbank.errors import InvalidInputError
+from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.testing import LocalCluster
 
 BANK = np.eye(4, dtype=np.float32)
@@ -102,3 +104,19 @@ def test_revocation_reaches_an_open_connection(cluster):
         client.revoke_credential(issued.credential.credential_id)
         reply, _ = exchange_frames(stream, HEADER, BANK.tobytes())
     assert reply["error"]["code"] == "authentication"
+
+
+@pytest.mark.parametrize("uses_gateway", [False, True])
+def test_each_patch_ignores_its_excluded_row(cluster, monkeypatch, uses_gateway):
+    async def refuse_connection(*_):
+        raise NodeUnreachableError("no frames")
+
+    if uses_gateway:
+        monkeypatch.setattr(Transport, "exchange_frames", refuse_connection)
+    client = cluster.create_client()
+    result = client.score_patches("p", BANK, excluded_vector_ids=[0, 0, -1, 3])
+    second_distances = np.sort(np.linalg.norm(BANK[:, None] - BANK, axis=2))[:, 1]
+    np.testing.assert_allclose(result.distances, second_distances * [1, 0, 0, 1], rtol=1e-6)
+    for invalid_ids in ([0], [0.5] * 4):
+        with pytest.raises(InvalidInputError, match="expected 4 integers"):
+            client.score_patches("p", BANK, excluded_vector_ids=invalid_ids)

@@ -43,7 +43,7 @@ from refbank.protocol.messages import (
     StationStatus,
 )
 from refbank.protocol.npy import decode_array, encode_array
-from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
 from refbank.vectors import VectorIds, Vectors, convert_to_rows
 
 T = TypeVar("T")
@@ -117,6 +117,7 @@ class AsyncClient:
         *,
         version: int | None = None,
         top_count: int | None = None,
+        excluded_vector_ids: ArrayLike | None = None,
         extractor_id: str | None = None,
         timeout_seconds: float | None = None,
     ) -> ScoreResult:
@@ -125,12 +126,15 @@ class AsyncClient:
         Without `version`, the version is never below one that this client has scored on or waited
         for. With `top_count`, only that many of the largest distances are computed; the other
         patches get NaN and -1. The default timeout is 30 seconds for each 8 MiB of patches.
+        With `excluded_vector_ids`, each patch ignores one row, such as its nearest.
         """
         query = _create_message(
             ScoreQuery, version=version, top_count=top_count, extractor_id=extractor_id
         )
         rows = convert_to_rows(patches, name="patches")
-        return await self._get_scorer(part_type).score_patches(rows, query, timeout_seconds)
+        excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
+        scorer = self._get_scorer(part_type)
+        return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids)
 
     async def get_floor(self, part_type: str) -> tuple[int, str] | None:
         """Return the highest (version, digest) that this client has scored on or waited for."""

@@ -24,7 +24,7 @@ from refbank.protocol.scores import (
     ShardRequest,
 )
 from refbank.protocol.transport import Transport, create_error
-from refbank.vectors import Distances, Vectors
+from refbank.vectors import Distances, VectorIds, Vectors
 
 Shards = tuple[int, ...]
 
@@ -49,11 +49,11 @@ async def request_shard_scores(
     request: ShardRequest,
     patches: Vectors,
     upper_bounds: Distances | None = None,
+    excluded_ids: VectorIds | None = None,
 ) -> tuple[ScoreResult, ShardReply]:
     """Return one node's scores and the header that came with them."""
     body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
-    if upper_bounds is not None:
-        body.append(upper_bounds.tobytes())
+    body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
     frame = await transport.exchange_frames(
         url, SHARD_SCORES_PATH, msgspec.json.encode(request), body
     )
@@ -83,15 +83,17 @@ class FanOut:
     async def close(self) -> None:
         await self._prober.close()
 
-    async def score_patches(self, patches: Vectors, query: ScoreQuery) -> ScoreResult:
+    async def score_patches(
+        self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None = None
+    ) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
         route = self._routes.get_route()
         groups = self._group_shards(route)
         if len(groups) > 1:
-            return await self._score_in_two_rounds(route, groups, patches, query)
+            return await self._score_in_two_rounds(route, groups, patches, query, excluded_ids)
         if query.version is None and route.version > (query.min_version or 0):
             query = msgspec.structs.replace(query, digest=route.digest)
-        return await self._score_shards(groups[0], patches, None, query)
+        return await self._score_shards(groups[0], patches, None, query, excluded_ids)
 
     def _group_shards(self, route: Route) -> list[Shards]:
         """Cover all shards with few replicas, preferring responsive ones at this site."""
@@ -127,7 +129,12 @@ class FanOut:
         return urls
 
     async def _score_shards(
-        self, shards: Shards, patches: Vectors, upper_bounds: Distances | None, query: ScoreQuery
+        self,
+        shards: Shards,
+        patches: Vectors,
+        upper_bounds: Distances | None,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         request = ShardRequest(
             part_type=self._routes.get_route().part_type.name,
@@ -135,6 +142,7 @@ class FanOut:
             query=query,
             patch_count=len(patches),
             has_bounds=upper_bounds is not None,
+            has_exclusions=excluded_ids is not None,
         )
         part_count = max(1.0, len(patches) / PATCHES_PER_PART)
         first_url = None
@@ -148,7 +156,7 @@ class FanOut:
             started_at = time.monotonic()
             try:
                 result, reply = await request_shard_scores(
-                    self._transport, url, request, patches, upper_bounds
+                    self._transport, url, request, patches, upper_bounds, excluded_ids
                 )
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
@@ -183,7 +191,12 @@ class FanOut:
         return routing
 
     async def _score_in_two_rounds(
-        self, route: Route, groups: list[Shards], patches: Vectors, query: ScoreQuery
+        self,
+        route: Route,
+        groups: list[Shards],
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Send each patch to its home shard, then to each shard that could hold a nearer row."""
         local_replicas = [replica for replica in route.replicas if replica.site == self._site]
@@ -206,7 +219,8 @@ class FanOut:
             if not is_first_round and len(rows) == 0:
                 return
             upper_bounds = None if is_first_round else distances[rows]
-            result = await self._score_shards(shards, patches[rows], upper_bounds, shard_query)
+            ids = None if excluded_ids is None else excluded_ids[rows]
+            result = await self._score_shards(shards, patches[rows], upper_bounds, shard_query, ids)
             if result.digest != manifest.digest:
                 raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
             is_nearer = (result.distances < distances[rows]) | (

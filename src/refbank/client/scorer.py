@@ -18,7 +18,7 @@ from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.vectors import Vectors, reshape_to_rows
+from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
@@ -70,37 +70,47 @@ class Scorer:
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
                 await self._refresh_route()
 
-    async def _score_once(self, patches: Vectors, query: ScoreQuery) -> ScoreResult:
+    async def _score_once(
+        self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None
+    ) -> ScoreResult:
         if self._route is None:
             await self._refresh_route()
         elif time.monotonic() - self._refreshed_at > ROUTE_LIFETIME_SECONDS:
             self.request_refresh()
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches")
         try:
-            return await self._fan_out.score_patches(patches, query)
+            return await self._fan_out.score_patches(patches, query, excluded_ids)
         except UnavailableError as error:
             # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
             # versions that the replicas no longer hold.
             is_old = query.version is not None and type(error) is UnavailableError
             if not is_old and not isinstance(error, NodeUnreachableError):
                 raise
+            parameters, chunks = msgspec.structs.asdict(query), [*encode_array(patches)]
+            if excluded_ids is not None:
+                parameters["excluded_count"] = len(excluded_ids)
+                chunks.append(excluded_ids.tobytes())
             headers, body = await self._connection.request_once(
                 "POST",
                 format_path(self._part_type, "scores"),
-                query=msgspec.structs.asdict(query),
-                chunks=encode_array(patches),
+                query=parameters,
+                chunks=chunks,
             )
             return ScoreResult.decode(headers, body)
 
     async def _score_batch(
-        self, patches: Vectors, query: ScoreQuery, timeout_seconds: float
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        timeout_seconds: float,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         async def attempt_scoring() -> ScoreResult:
             if query.version is not None or self.floor is None:
-                return await self._score_once(patches, query)
+                return await self._score_once(patches, query, excluded_ids)
             version, digest = self.floor
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
-            return await self._score_once(patches, floor_query)
+            return await self._score_once(patches, floor_query, excluded_ids)
 
         def may_retry_overload(elapsed_seconds: float) -> bool:
             """A bulk request waits. A live part is retried briefly, and only within a budget
@@ -120,7 +130,11 @@ class Scorer:
         return result
 
     async def score_patches(
-        self, patches: Vectors, query: ScoreQuery, timeout_seconds: float | None
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        timeout_seconds: float | None,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Score any number of patches on one version, which is at or above the floor."""
         batch_size = _REQUEST_BYTES // patches[0].nbytes
@@ -133,8 +147,9 @@ class Scorer:
             batch_query = query
             for start in starts:
                 batch = patches[start : start + batch_size]
+                ids = None if excluded_ids is None else excluded_ids[start : start + batch_size]
                 remaining_seconds = round(max(deadline - time.monotonic(), 0.0), 3)
-                results.append(await self._score_batch(batch, batch_query, remaining_seconds))
+                results.append(await self._score_batch(batch, batch_query, remaining_seconds, ids))
                 version, digest = results[0].version, results[0].digest
                 batch_query = msgspec.structs.replace(query, version=version, digest=digest)
             digests = {result.digest for result in results}

@@ -9,8 +9,9 @@ from typing import Annotated, Any
 import msgspec
 import numpy as np
 from msgspec import Meta
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
+from refbank.errors import InvalidInputError
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.vectors import VectorIds
@@ -20,6 +21,18 @@ DIGEST_HEADER = "Refbank-Digest"
 SHARD_SCORES_PATH = "/v1/shard-scores"
 
 Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
+
+
+def convert_excluded_ids(values: ArrayLike | None, patch_count: int) -> VectorIds | None:
+    if values is None:
+        return None
+    array = np.asarray(values)
+    if array.dtype.kind not in "iu" or array.size != patch_count:
+        raise InvalidInputError(
+            f"excluded_vector_ids has {array.size} values of dtype {array.dtype}; "
+            f"expected {patch_count} integers, one for each patch"
+        )
+    return array.astype("<i8").reshape(-1)
 
 
 class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -33,13 +46,14 @@ class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
 
 class ShardRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A frame's header. The body is float32 patches, then with `has_bounds` float64 bounds."""
+    """A frame's header. The body is float32 patches, then the arrays that the flags name."""
 
     part_type: str
     shards: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)]
     query: ScoreQuery
     patch_count: Annotated[int, Meta(ge=0)]
-    has_bounds: bool = False
+    has_bounds: bool = False  # one float64 upper bound for each patch
+    has_exclusions: bool = False  # one int64 vector ID for each patch: a row that it ignores
 
 
 class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

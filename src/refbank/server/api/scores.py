@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
-from refbank.protocol.scores import ScoreQuery
+from refbank.protocol.scores import ScoreQuery, convert_excluded_ids
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
     BINARY_TYPE,
@@ -29,6 +30,7 @@ from refbank.vectors import convert_to_rows
 
 class PublicQuery(ScoreQuery, frozen=True, kw_only=True):
     format: Literal["npy", "json"] = "npy"
+    excluded_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SCORE_BYTES)] = 0
 
 
 class ScoreApi:
@@ -49,14 +51,19 @@ class ScoreApi:
     async def score_bank(self, request: web.Request) -> web.Response:
         parameters = msgspec.structs.asdict(parse_parameters(request.query, PublicQuery))
         is_json = parameters.pop("format") == "json"
+        suffix_bytes = 8 * parameters.pop("excluded_count")
         query = ScoreQuery(**parameters)
         part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
         check_query(part_type, query)
         async with self._budget.reserve_bytes(check_body_size(request, MAX_SCORE_BYTES)):
             body = await read_body(request, MAX_SCORE_BYTES)
-            patches = convert_to_rows(decode_array(body), part_type.dimension, name="patches")
+            array_end = max(len(body) - suffix_bytes, 0)
+            array = decode_array(memoryview(body)[:array_end])
+            patches = convert_to_rows(array, part_type.dimension, name="patches")
+            suffix = np.frombuffer(body[array_end:], "<i8") if suffix_bytes else None
+            excluded_ids = convert_excluded_ids(suffix, len(patches))
             try:
-                result = await self._scoring.score_bank(part_type, query, patches)
+                result = await self._scoring.score_bank(part_type, query, patches, excluded_ids)
             except UnavailableError as error:
                 if query.version is None or isinstance(error, OverloadedError):
                     raise
@@ -71,7 +78,9 @@ class ScoreApi:
                 )
                 if not is_own:
                     return await forward_request(self._node, request, members, body)
-                result = await self._scoring.score_old_version(part_type, query, patches)
+                result = await self._scoring.score_old_version(
+                    part_type, query, patches, excluded_ids
+                )
         result = result.finalize(query.top_count)
         if not is_json:
             headers = result.encode_headers()

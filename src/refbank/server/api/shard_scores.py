@@ -107,7 +107,8 @@ class ShardScoreApi:
         check_query(part_type, request.query)
         count, dimension = request.patch_count, part_type.dimension
         patch_bytes = 4 * count * dimension
-        if len(frame.body) != patch_bytes + 8 * count * request.has_bounds:
+        bounds_end = patch_bytes + 8 * count * request.has_bounds
+        if len(frame.body) != bounds_end + 8 * count * request.has_exclusions:
             raise InvalidInputError(
                 f"the body has {len(frame.body)} bytes; expected {count} patches of "
                 f"dimension={dimension}"
@@ -117,7 +118,7 @@ class ShardScoreApi:
                 f"shards={request.shards}; expected below {part_type.shard_count}"
             )
         patches = np.ndarray((count, dimension), "<f4", frame.body)
-        bounds = np.frombuffer(frame.body[patch_bytes:], "<f8") if request.has_bounds else None
+        bounds = np.ndarray(count, "<f8", frame.body, patch_bytes) if request.has_bounds else None
         if bounds is not None and not (bounds >= 0).all():
             raise InvalidInputError("expected non-negative upper bounds")
         result = await self._scoring.score_shards(
@@ -126,6 +127,7 @@ class ShardScoreApi:
             request.query,
             convert_to_rows(patches, name="patches", allow_empty=True),
             bounds,
+            np.ndarray(count, "<i8", frame.body, bounds_end) if request.has_exclusions else None,
         )
         reply = ShardReply(
             version=result.version,

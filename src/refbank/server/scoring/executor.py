@@ -62,6 +62,7 @@ class ScoringExecutor:
         patches: Vectors,
         upper_bounds: Distances | None,
         top_count: int | None,
+        excluded_ids: VectorIds | None = None,
     ) -> tuple[Distances, VectorIds, float]:
         """Return the distances, the vector IDs and the thread-seconds that the search took."""
         if self.is_full:
@@ -78,6 +79,7 @@ class ScoringExecutor:
                 indexes,
                 patches,
                 upper_bounds=upper_bounds,
+                excluded_row_ids=excluded_ids,
                 top_count=top_count,
                 thread_count=thread_count,
             )

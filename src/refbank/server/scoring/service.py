@@ -19,7 +19,7 @@ from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.statistics import ScoringStatistics
-from refbank.vectors import Distances, Vectors
+from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
 _OLD_VERSION_WAIT_SECONDS = 10.0
@@ -96,7 +96,8 @@ class ScoringService:
         shards: Sequence[int],
         query: ScoreQuery,
         patches: Vectors,
-        upper_bounds: Distances | None = None,
+        upper_bounds: Distances | None,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Search all of `shards` of one version on this node, or refuse."""
         started_at, name = time.perf_counter(), part_type.name
@@ -115,7 +116,7 @@ class ScoringService:
                 f"version={manifest.version} of part_type={name!r} is an empty bank"
             )
         distances, vector_ids, thread_seconds = await self.executor.search_patches(
-            name, indexes, patches, upper_bounds, query.top_count
+            name, indexes, patches, upper_bounds, query.top_count, excluded_ids
         )
         part_count = len(patches) / PATCHES_PER_PART if upper_bounds is None else 0.0
         latency_seconds = time.perf_counter() - started_at
@@ -123,12 +124,18 @@ class ScoringService:
         return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
 
     async def score_bank(
-        self, part_type: PartType, query: ScoreQuery, patches: Vectors
+        self,
+        part_type: PartType,
+        query: ScoreQuery,
+        patches: Vectors,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Search every shard: here if all are loaded, otherwise on the replicas."""
         name = part_type.name
         with contextlib.suppress(NotLoadedError):
-            return await self.score_shards(part_type, range(part_type.shard_count), query, patches)
+            return await self.score_shards(
+                part_type, range(part_type.shard_count), query, patches, None, excluded_ids
+            )
         await self.find_route(name)
         if name not in self._fan_outs:
             site = self._coordinator.peers.member.site
@@ -136,12 +143,16 @@ class ScoringService:
             self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
         try:
             async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):
-                return await self._fan_outs[name].score_patches(patches, query)
+                return await self._fan_outs[name].score_patches(patches, query, excluded_ids)
         except TimeoutError:
             raise UnavailableError(f"no replica of part_type={name!r} answered") from None
 
     async def score_old_version(
-        self, part_type: PartType, query: ScoreQuery, patches: Vectors
+        self,
+        part_type: PartType,
+        query: ScoreQuery,
+        patches: Vectors,
+        excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Load the whole of `query.version` from this storage node's disk, and search it."""
         replica = await self._host.open_replica(part_type.name)
@@ -149,4 +160,6 @@ class ScoringService:
         await asyncio.wait(
             [replica.request_old_version(manifest)], timeout=_OLD_VERSION_WAIT_SECONDS
         )
-        return await self.score_shards(part_type, range(part_type.shard_count), query, patches)
+        return await self.score_shards(
+            part_type, range(part_type.shard_count), query, patches, None, excluded_ids
+        )

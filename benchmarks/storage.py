@@ -13,7 +13,6 @@ from typing import TypeVar
 import numpy as np
 import typer
 
-from refbank.banks.contributions import compute_vectors_digest
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors
 from refbank.banks.layout import train_router
 from refbank.banks.merging import build_draft, run_merge_task
@@ -27,7 +26,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import DEFAULT_EPSILON, PartType
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.testing.mixture import PROFILES, Mixture
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 T = TypeVar("T")
 application = typer.Typer(add_completion=False, pretty_exceptions_enable=False)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError
 
 
 def sync_file(path: Path) -> None:
@@ -35,17 +35,19 @@ def create_directory(directory: Path) -> None:
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Create a node's data directory, and hold its exclusive lock."""
+def lock_directory(directory: Path, owner: str) -> Iterator[None]:
+    """Create `directory` and hold its exclusive lock. `owner` names the user in the error."""
     create_directory(directory)
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InvalidInputError(f"another node is using data_directory={directory}") from None
+            raise ConflictError(f"another {owner} is using {directory}") from None
         yield
     finally:
+        # A forked child shares the lock, and closing the descriptor alone would not release it.
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
 
 

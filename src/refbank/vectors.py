@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
@@ -64,3 +65,8 @@ def convert_to_rows(
             f"finite values (no NaN or infinity) of magnitude at most {MAX_MAGNITUDE:g}"
         )
     return rows
+
+
+def compute_vectors_digest(vectors: Vectors) -> str:
+    """Return the digest that a receipt for `vectors` has."""
+    return blake3(np.ascontiguousarray(vectors).reshape(-1).view(np.uint8).data).hexdigest()

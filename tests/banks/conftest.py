@@ -3,11 +3,11 @@ import numpy as np
 import pytest
 
 from refbank.banks import merging
-from refbank.banks.contributions import compute_vectors_digest
 from refbank.banks.store import PartTypeStore
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.protocol.ledger import Contribution, Receipt, Retraction
 from refbank.protocol.messages import PartType
+from refbank.vectors import compute_vectors_digest
 
 
 class Publisher:

@@ -100,10 +100,10 @@ def test_per_node_options(tmp_path):
         nodes=nodes,
         config_overrides=lambda index: {"scoring_thread_count": index + 1},
         environment={"SHARED": "1"},
-        command_prefix=lambda index: ["env", f"NODE_INDEX={index}"],
+        command_prefix=lambda index: ["env", f"FROM_PREFIX={index}"],
     ) as cluster:
         environment = psutil.Process(cluster.get_process_id(1)).environ()
-        assert (environment["SHARED"], environment["NODE_INDEX"]) == ("1", "1")
+        assert (environment["SHARED"], environment["FROM_PREFIX"]) == ("1", "1")
         assert "scoring_thread_count = 2" in cluster.get_config_path(1).read_text()
         members = {node.member for node in cluster.create_client().get_status().nodes}
         assert members == set(cluster.members)

@@ -27,15 +27,15 @@ class ModelCluster:
         self.events, self.entries, self.blocks, self.banks = [], [], [], {}
         self.rng, self.now = np.random.default_rng(0), 0.0
 
-    def record(self, event_type, **fields):
+    def record_event(self, event_type, **fields):
         self.now += 1
         self.events.append(event_type(recorded_at=self.now, **fields))
         return self.events[-1]
 
-    def tamper(self, event, **changes):
+    def replace_event(self, event, **changes):
         self.events[self.events.index(event)] = replace(event, **changes)
 
-    def submit(self):
+    def submit_contribution(self):
         vectors = self.rng.standard_normal((ROW_COUNT, DIMENSION), np.float32)
         index, digest = len(self.blocks), compute_rows_digest(vectors)
         identity = {"station_id": "s", "sequence": index, **PART_TYPE}
@@ -50,16 +50,16 @@ class ModelCluster:
         self.entries.append(
             events.ListedContribution(f"c{index}", "s", digest, index * ROW_COUNT, False)
         )
-        self.record(events.Submission, vectors=pack_array(vectors), **identity)
-        acknowledgement = self.record(
+        self.record_event(events.Submission, vectors=pack_array(vectors), **identity)
+        acknowledgement = self.record_event(
             events.Acknowledgement, digest=digest, receipt=receipt, **identity
         )
         self.read_head()
         return acknowledgement
 
-    def retract(self, index):
+    def retract_contribution(self, index):
         for is_acknowledged in (False, True):
-            self.record(
+            self.record_event(
                 events.RetractionCall,
                 contribution_id=f"c{index}",
                 is_acknowledged=is_acknowledged,
@@ -70,7 +70,7 @@ class ModelCluster:
 
     def read_head(self):
         version = len(self.banks)
-        return self.record(
+        return self.record_event(
             events.ManifestRead,
             started_at=self.now + 0.5,
             is_head=True,
@@ -79,7 +79,7 @@ class ModelCluster:
             **PART_TYPE,
         )
 
-    def publish(self, entries=None, merged_entries=None, select_index=np.argmax):
+    def publish_version(self, entries=None, merged_entries=None, select_index=np.argmax):
         entries = self.entries if entries is None else entries
         merged_entries = merged_entries or [entry for entry in entries if not entry.is_retracted]
         input_ids = np.concatenate(
@@ -114,7 +114,7 @@ class ModelCluster:
             **dict.fromkeys(["level_radii", "shards", "checkpoint"], ()),
             **PART_TYPE,
         )
-        return self.record(
+        return self.record_event(
             events.Snapshot,
             manifest=manifest,
             contributions=list(entries),
@@ -123,12 +123,12 @@ class ModelCluster:
             **PART_TYPE,
         )
 
-    def score(self, version=None, row_slice=slice(None), **fields):
+    def score_patches(self, version=None, row_slice=slice(None), **fields):
         version = version or len(self.banks)
         vector_ids, rows = (array[row_slice] for array in self.banks[version])
         patches = np.concatenate(self.blocks[:2])
         matrix = compute_distance_matrix(patches, rows)
-        return self.record(
+        return self.record_event(
             events.Score,
             session="camera",
             started_at=self.now + 0.5,
@@ -151,18 +151,18 @@ class ModelCluster:
 def cluster():
     cluster = ModelCluster()
     for _ in range(3):
-        cluster.submit()
-        cluster.submit()
-        cluster.publish()
-        cluster.score()
+        cluster.submit_contribution()
+        cluster.submit_contribution()
+        cluster.publish_version()
+        cluster.score_patches()
     return cluster
 
 
 def test_correct_history_passes(cluster):
-    cluster.retract(0)
-    cluster.publish()
-    cluster.score()
-    cluster.score(version=2, requested_version=2)
+    cluster.retract_contribution(0)
+    cluster.publish_version()
+    cluster.score_patches()
+    cluster.score_patches(version=2, requested_version=2)
     report = check_history(cluster.events)
     assert report.violations == []
     assert (report.version_count, report.score_count, report.acknowledged_write_count) == (4, 5, 7)
@@ -170,91 +170,91 @@ def test_correct_history_passes(cluster):
 
 
 def test_contribution_that_is_never_published(cluster):
-    cluster.submit()
+    cluster.submit_contribution()
     cluster.assert_caught("P1", "missing from the last version")
 
 
 def test_contribution_that_skips_one_version(cluster):
-    cluster.submit()
-    cluster.publish(cluster.entries[:-1])
-    cluster.publish()
+    cluster.submit_contribution()
+    cluster.publish_version(cluster.entries[:-1])
+    cluster.publish_version()
     cluster.assert_caught("P1", "missing from version=4")
 
 
 def test_contribution_dropped_after_publication(cluster):
-    cluster.publish(cluster.entries[1:])
+    cluster.publish_version(cluster.entries[1:])
     cluster.assert_caught("P1", "replaced the entry")
 
 
 def test_duplicate_contribution(cluster):
     cluster.blocks.append(cluster.blocks[0])
     duplicate = replace(cluster.entries[0], contribution_id="c6", first_vector_id=6 * ROW_COUNT)
-    cluster.publish([*cluster.entries, duplicate])
+    cluster.publish_version([*cluster.entries, duplicate])
     cluster.assert_caught("P1", "more than once")
 
 
 def test_resend_with_another_receipt(cluster):
-    original = cluster.submit()
+    original = cluster.submit_contribution()
     receipt = replace(original.receipt, acknowledged_at=5.0)
     cluster.events.append(replace(original, receipt=receipt, recorded_at=cluster.now))
-    cluster.publish()
+    cluster.publish_version()
     cluster.assert_caught("P1", "a resend returned")
 
 
 def test_corrupt_export(cluster):
-    cluster.tamper(cluster.publish(), vectors_digest="0")
+    cluster.replace_event(cluster.publish_version(), vectors_digest="0")
     cluster.assert_caught("P1", "differ from the submitted vectors")
 
 
 def test_retracted_rows_that_stay(cluster):
-    cluster.retract(0)
-    cluster.publish(merged_entries=cluster.entries)
+    cluster.retract_contribution(0)
+    cluster.publish_version(merged_entries=cluster.entries)
     cluster.assert_caught("P1", "retracted or unlisted")
 
 
 def test_ignored_retraction(cluster):
     entries = list(cluster.entries)
-    cluster.retract(0)
-    cluster.publish(entries)
+    cluster.retract_contribution(0)
+    cluster.publish_version(entries)
     cluster.assert_caught("P1", "the retraction of c0")
 
 
 def test_retraction_without_request(cluster):
     cluster.entries[0] = replace(cluster.entries[0], is_retracted=True)
-    cluster.publish()
+    cluster.publish_version()
     cluster.assert_caught("P1", "without a request")
 
 
 def test_version_going_backwards(cluster):
-    cluster.score(version=2)
+    cluster.score_patches(version=2)
     cluster.assert_caught("P2", "after version=3")
 
 
 def test_overlapping_calls_may_return_either_version(cluster):
-    cluster.tamper(cluster.score(version=2), started_at=cluster.now - 2.5)
+    cluster.replace_event(cluster.score_patches(version=2), started_at=cluster.now - 2.5)
     assert check_history(cluster.events).violations == []
 
 
 def test_stale_head(cluster):
-    cluster.tamper(cluster.read_head(), version=2, digest="d2")
+    cluster.replace_event(cluster.read_head(), version=2, digest="d2")
     assert any("the head was" in v.description for v in check_history(cluster.events).violations)
 
 
 def test_one_number_with_two_digests(cluster):
-    cluster.tamper(cluster.score(), digest="other")
+    cluster.replace_event(cluster.score_patches(), digest="other")
     cluster.assert_caught("P2", "has the digests")
 
 
 def test_mixed_version_answer(cluster):
-    old = unpack_array(cluster.score(version=2, requested_version=2).distances)
-    score = cluster.score()
+    old = unpack_array(cluster.score_patches(version=2, requested_version=2).distances)
+    score = cluster.score_patches()
     mixed = np.minimum(old, unpack_array(score.distances))
-    cluster.tamper(score, distances=pack_array(mixed))
+    cluster.replace_event(score, distances=pack_array(mixed))
     cluster.assert_caught("P3", "wrong distances")
 
 
 def test_answer_from_half_of_the_shards(cluster):
-    cluster.score(row_slice=slice(0, None, 2))
+    cluster.score_patches(row_slice=slice(0, None, 2))
     cluster.assert_caught("P3", "wrong distances")
 
 
@@ -268,84 +268,86 @@ def test_answer_from_half_of_the_shards(cluster):
     ],
 )
 def test_incomplete_or_inexact_answer(cluster, change_distances, text):
-    score = cluster.score()
-    cluster.tamper(score, distances=pack_array(change_distances(unpack_array(score.distances))))
+    score = cluster.score_patches()
+    cluster.replace_event(
+        score, distances=pack_array(change_distances(unpack_array(score.distances)))
+    )
     cluster.assert_caught("P3", text)
 
 
 def test_wrong_nearest_row(cluster):
-    score = cluster.score()
-    cluster.tamper(score, vector_ids=pack_array(unpack_array(score.vector_ids)[::-1]))
+    score = cluster.score_patches()
+    cluster.replace_event(score, vector_ids=pack_array(unpack_array(score.vector_ids)[::-1]))
     cluster.assert_caught("P3", "not the nearest")
 
 
 def test_excluded_rows(cluster):
-    nearest = cluster.score()
+    nearest = cluster.score_patches()
     vector_ids, rows = cluster.banks[nearest.version]
     matrix = compute_distance_matrix(unpack_array(nearest.patches), rows)
-    cluster.tamper(
+    cluster.replace_event(
         nearest,
         excluded_ids=nearest.vector_ids,
         distances=pack_array(np.sort(matrix)[:, 1]),
         vector_ids=pack_array(vector_ids[np.argsort(matrix)[:, 1]]),
     )
     assert check_history(cluster.events).violations == []
-    cluster.score(excluded_ids=nearest.vector_ids)
+    cluster.score_patches(excluded_ids=nearest.vector_ids)
     cluster.assert_caught("P3", "wrong distances")
 
 
 def test_top_count_that_omits_the_maximum(cluster):
-    score = cluster.score(top_count=2 * ROW_COUNT - 1)
+    score = cluster.score_patches(top_count=2 * ROW_COUNT - 1)
     distances = unpack_array(score.distances)
     distances[distances.argmax()] = np.nan
-    cluster.tamper(score, distances=pack_array(distances))
+    cluster.replace_event(score, distances=pack_array(distances))
     cluster.assert_caught("P3", "omits a larger distance")
 
 
 @pytest.mark.parametrize(("field", "factor"), [("coverage_radius", 0.999), ("separation", 1.001)])
 def test_false_certificate(cluster, field, factor):
-    snapshot = cluster.publish()
+    snapshot = cluster.publish_version()
     changes = {field: getattr(snapshot.manifest, field) * factor}
-    cluster.tamper(snapshot, manifest=replace(snapshot.manifest, **changes))
+    cluster.replace_event(snapshot, manifest=replace(snapshot.manifest, **changes))
     cluster.assert_caught("P4", f"'{field} =")
 
 
 def test_listed_contribution_outside_the_certificate(cluster):
-    cluster.publish(merged_entries=cluster.entries[:1])
+    cluster.publish_version(merged_entries=cluster.entries[:1])
     cluster.assert_caught("P4", "coverage_radius = R")
 
 
 def test_bank_that_misses_the_stated_factor(cluster):
-    cluster.publish(select_index=np.argmin)
+    cluster.publish_version(select_index=np.argmin)
     cluster.assert_caught("P4", "R <= (1 + epsilon) s")
 
 
 def test_approved_patch_that_a_station_lost(cluster):
     patches = pack_array(np.full((1, DIMENSION), 9.0))
-    cluster.record(events.Coverage, station_id="s", version=3, patches=patches, **PART_TYPE)
+    cluster.record_event(events.Coverage, station_id="s", version=3, patches=patches, **PART_TYPE)
     cluster.assert_caught("P4", "approved patch")
 
 
 def test_late_publication(cluster):
-    cluster.submit()
+    cluster.submit_contribution()
     cluster.now += 901
     cluster.read_head()
-    cluster.publish()
+    cluster.publish_version()
     cluster.assert_caught("P5", "unpublished for 90")
 
 
 def test_publication_may_wait_for_a_majority(cluster):
-    cluster.submit()
-    cluster.record(events.QuorumChange, has_quorum=False)
+    cluster.submit_contribution()
+    cluster.record_event(events.QuorumChange, has_quorum=False)
     cluster.now += 5000
-    cluster.record(events.QuorumChange, has_quorum=True)
+    cluster.record_event(events.QuorumChange, has_quorum=True)
     cluster.read_head()
-    cluster.publish()
+    cluster.publish_version()
     assert check_history(cluster.events).violations == []
 
 
 def test_incomplete_history_does_not_pass(cluster):
-    cluster.tamper(cluster.score(), version=4, digest="d4")
+    cluster.replace_event(cluster.score_patches(), version=4, digest="d4")
     cluster.assert_caught("history", "no snapshot")
     assert check_history([]).violations
 

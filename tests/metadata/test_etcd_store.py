@@ -1,4 +1,5 @@
 import asyncio
+import base64
 import os
 import ssl
 
@@ -9,7 +10,7 @@ from aiohttp.test_utils import RawTestServer
 from refbank.errors import UnavailableError
 from refbank.server.admission import etcd_member, etcd_process
 from refbank.storage.etcd_client import EtcdClient, RequestRejectedError
-from refbank.storage.etcd_store import EtcdStore
+from refbank.storage.etcd_store import EtcdStore, encode_transaction, run_transaction
 
 
 async def call_members(outcomes, *, is_idempotent):
@@ -33,6 +34,22 @@ async def test_write_is_resent_only_after_a_certain_rejection():
     outcomes = {"a": RequestRejectedError("no leader"), "b": UnavailableError("timeout"), "c": 1}
     assert await call_members(outcomes, is_idempotent=False) == (outcomes["b"], ["a", "b"])
     assert await call_members(outcomes, is_idempotent=True) == (1, ["a", "b", "c"])
+
+
+async def test_only_intact_values_of_the_known_format_are_read():
+    async def read_value(stored):
+        async def post_request(path, body):
+            item = {"key": base64.b64encode(b"key"), "value": base64.b64encode(stored)}
+            return {"header": {"revision": 1}, "responses": [{"response_range": {"kvs": [item]}}]}
+
+        result = await run_transaction(post_request, encode_transaction(reads=["key"]))
+        return result.records["key"].value
+
+    checksum = bytes.fromhex("ed94207f5fdf7fa5")
+    assert await read_value(b"\1" + checksum + b"value") == b"value"
+    for stored in (b"\2" + checksum + b"value", b"\1" + checksum + b"other"):
+        with pytest.raises(UnavailableError, match="corrupt, or its format version is not 1"):
+            await read_value(stored)
 
 
 async def test_only_reads_are_hedged():

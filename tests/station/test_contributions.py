@@ -8,8 +8,8 @@ import pytest
 
 from refbank import errors
 from refbank.client.station import summary
-from refbank.client.station.database import compute_digest
 from refbank.coreset import select_greedy
+from refbank.vectors import compute_vectors_digest
 
 
 def count_rows(receipts):
@@ -37,7 +37,7 @@ def test_the_upload_budget_sends_the_farthest_first_and_the_rest_waits(line):
     with line.open_station(upload_vectors_per_hour=100) as station:
         station.add_approved_patches(patches)
         (receipt,) = line.sync_station(station)
-        assert receipt.digest == compute_digest(patches[select_greedy(patches, 100)])
+        assert receipt.digest == compute_vectors_digest(patches[select_greedy(patches, 100)])
         record = line.client.get_contribution(line.part_type, receipt.contribution_id)
         radius = line.compute_distances(patches).max()
         assert radius <= record.residual_radius <= radius * 1.00001

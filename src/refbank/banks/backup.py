@@ -35,7 +35,10 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
 
 @contextmanager
 def lock_backup(directory: Path) -> Iterator[None]:
-    """Exclude a concurrent backup, which would delete this one's blobs as superseded."""
+    """Exclude a concurrent backup, which would delete this one's blobs as superseded.
+
+    Backups are often on NFS, where an exclusive lock needs a file that is open for writing.
+    """
     create_directory(directory)
     with (directory / "lock").open("w") as file:
         try:

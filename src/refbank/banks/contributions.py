@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from refbank.banks.segments import encode_segment_header, read_segment, write_segment
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.storage.blobs import BlobStore, MissingBlobError
-from refbank.vectors import MAX_DIMENSION, VectorIds, Vectors
+from refbank.vectors import MAX_DIMENSION, VectorIds, Vectors, compute_vectors_digest
 
 # A contribution table has this dtype and one element per contribution, in ledger order.
 CONTRIBUTION_DTYPE = np.dtype(
@@ -48,10 +48,6 @@ _MAX_GAP_BYTES = 8192  # reading across a smaller gap costs less than another sy
 
 def compute_digest_key(digest: str) -> int:
     return int(digest[:16], 16)
-
-
-def compute_vectors_digest(vectors: Vectors) -> str:
-    return blake3(np.ascontiguousarray(vectors).reshape(-1).view(np.uint8).data).hexdigest()
 
 
 def _compute_checksums(

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from refbank.banks.contributions import VectorReader, compute_vectors_digest, read_contribution
+from refbank.banks.contributions import VectorReader, read_contribution
 from refbank.banks.history import create_table
 from refbank.banks.row_changes import replay_row_changes
 from refbank.banks.shards import load_shard
@@ -23,7 +23,7 @@ from refbank.protocol.ledger import LedgerEntry
 from refbank.protocol.manifests import Manifest, encode_manifest
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex, search_indexes
-from refbank.vectors import VectorIds, Vectors
+from refbank.vectors import VectorIds, Vectors, compute_vectors_digest
 
 MAX_CERTIFIED_FACTOR = 2.05
 _TOLERANCE = 1e-9

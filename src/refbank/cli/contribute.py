@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from blake3 import blake3
 
 from refbank.cli.array_files import convert_slice, read_array
 from refbank.cli.options import (
@@ -25,7 +24,7 @@ from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
-from refbank.vectors import reshape_to_rows
+from refbank.vectors import compute_vectors_digest, reshape_to_rows
 
 # Fixed, because a resumed upload must split the file at the same rows.
 CHUNK_BYTES = 32 * 2**20
@@ -78,7 +77,7 @@ def contribute_file(
         chunk_row_count = CHUNK_BYTES // (4 * dimension)
         starts = range(0, len(rows), chunk_row_count)
         digests = [
-            blake3(convert_slice(rows, start, chunk_row_count, file).data.cast("B")).hexdigest()
+            compute_vectors_digest(convert_slice(rows, start, chunk_row_count, file))
             for start in progress.track(starts, description="Checking")
         ]
         published = _list_published_receipts(client, part_type, station_id)

@@ -29,7 +29,7 @@ from refbank.server.admission import open_metadata_store
 from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
 from refbank.server.admission.progress import Progress
 from refbank.server.admission.state import EtcdOrigin, StateFile
-from refbank.server.admission.stores import create_ssl_context, is_voter
+from refbank.server.admission.stores import create_ssl_context
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.admission.wal import list_wal_files
 from refbank.server.cluster import keys
@@ -324,7 +324,7 @@ def _get_contribution_id(tail_record: Record) -> str:
 
 async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) -> RecoveryReport:
     """Make the stopped node of `config` the source of a new store without `lost_node_ids`."""
-    if not is_voter(config.member):
+    if not config.member.is_voter:
         raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
     token = issue_credential(config.read_secret(), "node", config.node_id).token
     transport = Transport(token, config.ca_certificate)
@@ -332,7 +332,7 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
     sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
     parent = sqlite_file.parent if sqlite_file else config.data_directory
     with (
-        lock_directory(config.data_directory),
+        lock_directory(config.data_directory, "node"),
         tempfile.TemporaryDirectory(prefix="recovery-", dir=parent) as work_directory,
     ):
         try:

@@ -65,6 +65,10 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         if self.group == "":  # TOML has no null.
             msgspec.structs.force_setattr(self, "group", None)
 
+    @property
+    def is_voter(self) -> bool:
+        return self.voting and self.group is not None
+
 
 class Replica(msgspec.Struct, frozen=True, kw_only=True):
     url: str

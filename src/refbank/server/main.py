@@ -46,7 +46,7 @@ def _configure_process() -> None:
     sys.setswitchinterval(0.0005)
 
 
-async def _serve(config: NodeConfig) -> None:
+async def _serve_requests(config: NodeConfig) -> None:
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
     loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -86,8 +86,8 @@ def run_node(config_path: Path) -> None:
     config.check_files()
     configure_logging(config.node_id)
     _configure_process()
-    with lock_directory(config.data_directory):
-        uvloop.run(_serve(config))
+    with lock_directory(config.data_directory, "node"):
+        uvloop.run(_serve_requests(config))
 
 
 if __name__ == "__main__":

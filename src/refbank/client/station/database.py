@@ -16,7 +16,7 @@ from blake3 import blake3
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 STATION_FORMAT_VERSION = 1
 
@@ -58,11 +58,6 @@ class Properties(msgspec.Struct, kw_only=True):
     discarded_radius: float = 0.0  # residual radius of all evicted segments
     # Own contributions that the outbox lacks, up to each version, come from batches up to its ID.
     last_batch_id_by_unknown_version: dict[int, int] = {}
-
-
-def compute_digest(vectors: Vectors) -> str:
-    """Return the digest that a receipt for `vectors` has."""
-    return blake3(vectors.data.cast("B")).hexdigest()
 
 
 class Database:
@@ -153,7 +148,9 @@ class Database:
         return int(self.run_query(statement)[0][0])
 
     def write_vectors(self, vectors: Vectors) -> int:
-        return self.insert_row("arrays", None, compute_digest(vectors), vectors.data.cast("B"))
+        return self.insert_row(
+            "arrays", None, compute_vectors_digest(vectors), vectors.data.cast("B")
+        )
 
     def read_vectors(self, array_id: int | None) -> Vectors | None:
         """Return None if the array is deleted or corrupt: a flipped bit would be an outlier."""

@@ -6,7 +6,7 @@ import logging
 
 import numpy as np
 
-from refbank.client.station.database import Database, compute_digest
+from refbank.client.station.database import Database
 from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.reference_set import PatchState, ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
@@ -15,7 +15,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.search import ExactIndex
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 logger = logging.getLogger(__name__)
 
@@ -166,7 +166,7 @@ class Delivery:
             if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is None:
                 self._outbox.delete_vectors(entry)
                 continue
-            entry.digest = compute_digest(vectors)
+            entry.digest = compute_vectors_digest(vectors)
             self._outbox.write_entry(entry)
             trigger_failpoint("station-before-send")
             entry.receipt = self._submit_vectors(entry, vectors)

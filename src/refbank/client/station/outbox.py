@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.client.station.database import Database, compute_digest
+from refbank.client.station.database import Database
 from refbank.protocol.ledger import Receipt
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 
 class OutboxEntry(msgspec.Struct, kw_only=True):
@@ -63,7 +63,7 @@ class Outbox:
                 sequence=self.allocate_sequence(min_sequence),
                 array_id=self._database.write_vectors(vectors),
                 byte_count=vectors.nbytes,
-                digest=compute_digest(vectors),
+                digest=compute_vectors_digest(vectors),
                 batch_ids=np.unique(origins).tolist(),
                 residual_radius=residual_radius,
                 filter_threshold=filter_threshold,

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
-import fcntl
 import logging
 import threading
 import time
@@ -26,7 +25,7 @@ from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.synchronizer import Synchronizer, SyncLimits
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
-from refbank.files import AtomicFile, create_directory
+from refbank.files import AtomicFile, lock_directory
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
 from refbank.vectors import VectorIds, reshape_to_rows
@@ -127,14 +126,7 @@ class Station:
             self._resources = stack.pop_all()
 
     def _open_database(self, stack: contextlib.ExitStack, directory: Path) -> None:
-        create_directory(directory)
-        try:
-            lock_file = stack.enter_context((directory / "lock").open("ab"))
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"another Station has state_directory={directory} open") from None
-        # A forked child shares the lock, and closing the file alone would not release it.
-        stack.callback(fcntl.flock, lock_file, fcntl.LOCK_UN)
+        stack.enter_context(lock_directory(directory, "Station"))
         self._database = Database(directory / "station.sqlite", self.part_type, self.station_id)
         stack.callback(self._database.close)
         properties = self._database.read_properties()

@@ -34,7 +34,6 @@ from refbank.server.admission.state import StateFile
 from refbank.server.admission.stores import (
     GetMembers,
     create_ssl_context,
-    is_voter,
     list_etcd_endpoints,
 )
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
@@ -83,7 +82,7 @@ class Admission:
                 create_ssl_context(config),
             )
             self._etcd_cluster = EtcdCluster(client)
-            if is_voter(config.member):
+            if config.member.is_voter:
                 self._etcd_member = EtcdMember(
                     config, transport, self._exchange, self._state_file, self._etcd_cluster
                 )
@@ -113,7 +112,7 @@ class Admission:
         try:
             while True:
                 try:
-                    await run_until_first_ends(self._raise_when_stale(), self._participate())
+                    await run_until_first_ends(self._raise_when_stale(), self._run_membership())
                 except StaleDiskError as error:
                     self._exchange.staleness = str(error)
                 self._set_admitted(False)
@@ -145,7 +144,7 @@ class Admission:
 
     # A disk that nothing proves stale
 
-    async def _participate(self) -> NoReturn:
+    async def _run_membership(self) -> NoReturn:
         state = self._state_file.state
         if state.progress is None and not state.may_bootstrap:
             raise StaleDiskError("the data directory has no valid progress record")

@@ -30,7 +30,6 @@ from refbank.server.admission.etcd_verification import Probe, compute_digest, ve
 from refbank.server.admission.exchange import ProgressExchange
 from refbank.server.admission.progress import StaleDiskError
 from refbank.server.admission.state import EtcdOrigin, StateFile
-from refbank.server.admission.stores import is_voter
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.admission.wal import (
     LogScrubber,
@@ -94,12 +93,12 @@ class EtcdMember:
         self._learner_seen_at: dict[str, float] = {}
 
     def _list_other_voters(self) -> list[Member]:
-        return [peer for peer in self._exchange.list_peers() if is_voter(peer)]
+        return [peer for peer in self._exchange.list_peers() if peer.is_voter]
 
     # Joining
 
     def create_bootstrap_origin(self) -> EtcdOrigin:
-        peer_urls = {m.node_id: str(m.etcd_peer_url) for m in self._config.members if is_voter(m)}
+        peer_urls = {m.node_id: str(m.etcd_peer_url) for m in self._config.members if m.is_voter}
         return EtcdOrigin(cluster_state="new", peer_urls=peer_urls)
 
     async def _evict_learner(self, learner: RaftMember) -> None:

@@ -16,7 +16,7 @@ from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.admission.progress import Progress, find_staleness, merge_records
 from refbank.server.admission.state import StateFile
-from refbank.server.admission.stores import GetMembers, is_voter
+from refbank.server.admission.stores import GetMembers
 from refbank.server.concurrency import Signal, SingleFlight
 
 EXCHANGE_PATH = "/internal/admission/progress"
@@ -55,7 +55,7 @@ class ProgressExchange:
             member
             for member in self._get_members()
             if member.node_id != own.node_id
-            and (member.group == own.group or (is_voter(own) and is_voter(member)))
+            and (member.group == own.group or (own.is_voter and member.is_voter))
         ]
 
     def _create_message(self) -> ProgressMessage:
@@ -125,7 +125,7 @@ class ProgressExchange:
         own, majority_reached_at = self._member, None
         while True:
             replies = await self.exchange_with_all()
-            witness_ids = {m.node_id for m in self.list_peers() if is_voter(m) or not is_voter(own)}
+            witness_ids = {m.node_id for m in self.list_peers() if m.is_voter or not own.is_voter}
             confirmations = [
                 reply
                 for node_id, reply in replies.items()

@@ -14,7 +14,7 @@ from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
 from refbank.server.admission.etcd_cluster import EtcdCluster
 from refbank.server.admission.exchange import ProgressExchange
-from refbank.server.admission.stores import GetMembers, is_voter
+from refbank.server.admission.stores import GetMembers
 from refbank.server.cluster import keys
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
@@ -40,8 +40,8 @@ def _validate_url(url: str | None, name: str, schemes: tuple[str, ...]) -> None:
 def _list_quorum_sets(members: Sequence[Member], changed: Member) -> dict[str, set[str]]:
     """Return the node IDs of each set whose majority depends on `changed`, by description."""
     sets = {}
-    if is_voter(changed):
-        sets["the voting nodes"] = {m.node_id for m in members if is_voter(m)}
+    if changed.is_voter:
+        sets["the voting nodes"] = {m.node_id for m in members if m.is_voter}
     if changed.group is not None:
         sets[f"group={changed.group!r}"] = {m.node_id for m in members if m.group == changed.group}
     return sets
@@ -109,7 +109,7 @@ class Membership:
                     raise ConflictError(
                         f"node {other.node_id} is a member with the same node_id or URL"
                     )
-            if is_voter(member) and sum(map(is_voter, members)) >= MAX_VOTER_COUNT:
+            if member.is_voter and sum(m.is_voter for m in members) >= MAX_VOTER_COUNT:
                 raise ConflictError(f"at most {MAX_VOTER_COUNT} nodes vote; set voting=false")
             admitted_ids = await self._find_admitted_ids(members, member)
             for name, node_ids in _list_quorum_sets(members, member).items():

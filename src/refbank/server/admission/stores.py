@@ -15,10 +15,6 @@ from refbank.storage.sqlite_store import SqliteStore
 GetMembers = Callable[[], Sequence[Member]]
 
 
-def is_voter(member: Member) -> bool:
-    return member.voting and member.group is not None
-
-
 def create_ssl_context(config: NodeConfig) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=config.ca_certificate)
     context.load_cert_chain(config.certificate, config.private_key)
@@ -28,7 +24,7 @@ def create_ssl_context(config: NodeConfig) -> ssl.SSLContext:
 def list_etcd_endpoints(node_id: str, members: Sequence[Member]) -> list[str]:
     """Return the voters' client URLs: that of `node_id` first, then in an order of its own."""
     ranked = sorted(rank_members(members, node_id), key=lambda member: member.node_id != node_id)
-    return [m.etcd_client_url for m in ranked if is_voter(m) and m.etcd_client_url]
+    return [m.etcd_client_url for m in ranked if m.is_voter and m.etcd_client_url]
 
 
 def open_metadata_store(config: NodeConfig, get_members: GetMembers) -> MetadataStore:

@@ -83,7 +83,7 @@ class Catalog:
         return list(self.members.values())
 
     def list_voters(self) -> list[Member]:
-        return [m for m in self.members.values() if m.voting and m.group is not None]
+        return [m for m in self.members.values() if m.is_voter]
 
     def list_group(self, group: str | None) -> list[Member]:
         return [m for m in self.members.values() if group is not None and m.group == group]

@@ -14,7 +14,6 @@ from collections.abc import Mapping, Sequence
 import msgspec
 from blake3 import blake3
 
-from refbank.banks.contributions import compute_vectors_digest
 from refbank.errors import ConflictError, NotFoundError, OverloadedError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
@@ -30,7 +29,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.backlog import Backlog
 from refbank.storage.metadata import TransactionResult
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 _HOLD_WAIT_SECONDS = 15.0
 

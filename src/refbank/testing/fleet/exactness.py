@@ -17,13 +17,13 @@ import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
-from refbank.banks.contributions import compute_vectors_digest, read_contribution
+from refbank.banks.contributions import read_contribution
 from refbank.client.sync_client import Client
 from refbank.errors import UnavailableError
 from refbank.protocol.ledger import LedgerChunk, LedgerEntry
 from refbank.storage.blobs import BlobStore
 from refbank.testing.history.reference import compute_nearest_distances
-from refbank.vectors import Distances, VectorIds, Vectors
+from refbank.vectors import Distances, VectorIds, Vectors, compute_vectors_digest
 
 RELATIVE_TOLERANCE = 1e-6
 _DOWNLOAD_TIMEOUT_SECONDS = 120.0

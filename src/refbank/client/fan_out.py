@@ -31,6 +31,7 @@ Shards = tuple[int, ...]
 PATCHES_PER_PART = 800
 _MIN_HEDGE_SECONDS = 0.07
 _INITIAL_PART_SECONDS = 0.04
+_MAX_ASSUMED_SECONDS = 0.4  # the latency of a part, while no replica answers in time
 
 
 class RouteSource(Protocol):
@@ -172,8 +173,16 @@ class FanOut:
             self._part_seconds += step * (seconds - self._part_seconds)
             return result
 
+        late_count = 0
+
         async def wait_until_late(_: str) -> None:
-            await asyncio.sleep(max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count))
+            """If a hedge is late too, the cause is probably congestion, which more would deepen."""
+            nonlocal late_count
+            seconds = max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count)
+            await asyncio.sleep(seconds * (4 if late_count else 1))
+            if late_count:
+                self._part_seconds = max(self._part_seconds, min(seconds, _MAX_ASSUMED_SECONDS))
+            late_count += 1
             self._routes.request_refresh()
 
         return await race_nodes(self._health, list_urls, request_scores, wait_until_late)

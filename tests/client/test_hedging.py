@@ -1,0 +1,34 @@
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from refbank.client import fan_out
+from refbank.client.failover import NodeHealth
+from refbank.protocol.scores import ScoreQuery
+
+
+def test_hedges_back_off_when_no_replica_answers(monkeypatch):
+    delays = []
+
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    async def let_two_attempts_be_late(health, list_urls, attempt, wait_until_late):
+        await wait_until_late("a")
+        await wait_until_late("b")
+
+    monkeypatch.setattr(fan_out, "asyncio", SimpleNamespace(sleep=record_delay))
+    monkeypatch.setattr(fan_out, "race_nodes", let_two_attempts_be_late)
+    route = SimpleNamespace(
+        part_type=SimpleNamespace(name="door", shard_count=1),
+        replicas=[SimpleNamespace(url="a", site="main", shards=(0,))],
+        version=0,
+    )
+    routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
+    scorer = fan_out.FanOut(None, NodeHealth(), routes, None)
+    for _ in range(5):
+        asyncio.run(scorer.score_patches(np.zeros((800, 4), np.float32), ScoreQuery()))
+    assert delays[::2] == pytest.approx([0.1, 0.25, 0.625, 1.0, 1.0])
+    assert delays[1::2] == pytest.approx([4 * seconds for seconds in delays[::2]])

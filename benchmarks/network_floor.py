@@ -44,7 +44,9 @@ async def measure_latencies(scenario, stations, hosts, start_at):
 
     async def send_part(host, idle_connections, seconds):
         reader, writer = (
-            idle_connections.pop() if idle_connections else await asyncio.open_connection(host, PORT)
+            idle_connections.pop()
+            if idle_connections
+            else await asyncio.open_connection(host, PORT)
         )
         writer.write(REQUEST)
         await reader.readexactly(len(REPLY))

@@ -53,7 +53,12 @@ def test_an_offline_station_sees_no_parts_and_uploads_afterwards():
 
 def test_machines_partition_the_stations():
     stations = [index for machine in range(7) for index in get_station_slice(FLEET, machine, 7)]
-    assert stations == list(range(720))
+    assert sorted(stations) == list(range(720))
+
+
+def test_stations_of_a_line_run_on_different_machines():
+    lines = [index // FLEET.line_size for index in get_station_slice(FLEET, 0, 7)]
+    assert len(set(lines)) == len(lines)
 
 
 @pytest.mark.parametrize(

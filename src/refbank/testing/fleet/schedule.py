@@ -34,11 +34,8 @@ def assign_part_types(scenario: Scenario) -> NDArray[np.int64]:
 
 
 def get_station_slice(scenario: Scenario, machine_index: int, machine_count: int) -> range:
-    """Return one load machine's stations. They are adjacent, so they span few part types."""
-    count = scenario.station_count
-    return range(
-        count * machine_index // machine_count, count * (machine_index + 1) // machine_count
-    )
+    """Return one load machine's stations. Those of a line must not share a network link."""
+    return range(machine_index, scenario.station_count, machine_count)
 
 
 def _compute_dropout(scenario: Scenario, station_index: int) -> tuple[float, float]:

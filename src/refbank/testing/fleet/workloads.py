@@ -101,7 +101,7 @@ class FileWorkload:
         return convert_to_rows(np.array(self._normal[rng.choice(self._part_images)]))
 
 
-@functools.lru_cache(maxsize=32)
+@functools.lru_cache(maxsize=128)
 def load_workload(scenario: Scenario, part_type_index: int) -> Workload:
     if scenario.normal_file is not None and scenario.defective_file is not None:
         return FileWorkload(scenario, scenario.normal_file, scenario.defective_file)

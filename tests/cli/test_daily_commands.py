@@ -171,7 +171,11 @@ def test_heat_map_marks_the_defective_patch(admin_cli, published_bank):
     admin_cli.read_text(*arguments, "grid.png", "grid.npy")
     admin_cli.read_text(*arguments, "rows.png", "rows.npy", "--grid", 4, 6)
     admin_cli.read_text(*arguments, "batch.png", "batch.npy")
-    for name in ("grid.png", "rows.png", "batch-1.png"):
+    np.save("tokens.npy", np.load("batch.npy").reshape(2, 24, 16))
+    admin_cli.read_text(*arguments, "tokens.png", "tokens.npy", "--grid", 4, 6)
+    parts = admin_cli.read_json("score", "published", "tokens.npy", "--grid", 4, 6)["parts"]
+    assert [part["score"] > 1 for part in parts] == [False, True]
+    for name in ("grid.png", "rows.png", "batch-1.png", "tokens-1.png"):
         with Image.open(name) as image:
             pixels = np.asarray(image.resize((6, 4), Image.Resampling.NEAREST))
         assert np.argwhere((pixels == ABOVE_THRESHOLD_COLOR).all(axis=2)).tolist() == [[1, 4]]

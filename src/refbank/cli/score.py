@@ -52,18 +52,26 @@ def _join_results(results: Sequence[ScoreResult]) -> ScoreResult:
     )
 
 
+def _apply_grid(shape: tuple[int, ...], grid: tuple[int, int]) -> tuple[int, ...]:
+    """Return `shape` with the patches of each part as (H, W)."""
+    if min(grid) >= 1 and math.prod(grid) == math.prod(shape[-3:-1]):
+        return (*shape[:-3], *grid, shape[-1])
+    if min(grid) >= 1 and math.prod(grid) == shape[-2]:
+        return (*shape[:-2], *grid, shape[-1])
+    raise InvalidInputError(
+        f"--grid={grid} does not match the {math.prod(shape[-3:-1])} patches of shape {shape}"
+    )
+
+
 def _create_heat_map_writer(
-    path: Path, shape: tuple[int, ...], grid: tuple[int, int] | None, threshold: float | None
+    path: Path, shape: tuple[int, ...], threshold: float | None
 ) -> Callable[[Sequence[ScoreResult]], None]:
     """Check the arguments before anything is scored. A batch gets one numbered file a part."""
     from refbank.client.heat_maps import write_heat_map  # Pillow is slow to import.
 
-    part_shape = shape[-3:-1]
-    if grid is None and len(part_shape) != 2:
+    if len(shape) < 3:
         raise InvalidInputError("--heat-map needs an (H, W, C) array, or --grid H W")
-    grid_shape = grid or (part_shape[0], part_shape[1])
-    if min(grid_shape) < 1 or math.prod(grid_shape) != math.prod(part_shape):
-        raise InvalidInputError(f"--grid={grid} does not match {math.prod(part_shape)} patches")
+    grid_shape = (shape[-3], shape[-2])
 
     def write_heat_maps(parts: Sequence[ScoreResult]) -> None:
         for index, part in enumerate(parts):
@@ -88,7 +96,8 @@ def score_file(
     ] = None,
     heat_map: Annotated[Path | None, typer.Option(help="PNG file for the distances.")] = None,
     grid: Annotated[
-        tuple[int, int] | None, typer.Option(metavar="H W", help="Patch grid of an (N, C) array.")
+        tuple[int, int] | None,
+        typer.Option(metavar="H W", help="Patch grid of one part (N, C) or a batch (B, N, C)."),
     ] = None,
     threshold: Annotated[
         float | None, typer.Option(min=0, help="The heat map shows larger distances in red.")
@@ -104,12 +113,13 @@ def score_file(
     rows = reshape_to_rows(array, name=str(file))
     if len(rows) == 0:
         raise InvalidInputError(f"{file} is empty; expected at least one row")
-    if heat_map is None and (grid, threshold) != (None, None):
-        raise InvalidInputError("--grid and --threshold apply only to --heat-map")
+    if heat_map is None and threshold is not None:
+        raise InvalidInputError("--threshold applies only to --heat-map")
+    shape = array.shape if grid is None else _apply_grid(array.shape, grid)
     write_heat_maps = None
     if heat_map is not None:
-        write_heat_maps = _create_heat_map_writer(heat_map, array.shape, grid, threshold)
-    patch_count = math.prod(array.shape[-3:-1])
+        write_heat_maps = _create_heat_map_writer(heat_map, shape, threshold)
+    patch_count = math.prod(shape[-3:-1])
     chunk_row_count = _CHUNK_BYTES // (4 * rows.shape[1])
     parts = []
     with open_client(config) as client, create_progress() as progress:
@@ -150,8 +160,9 @@ def score_file(
     print_records(
         {
             "Part": lambda s: s.part_index,
+            "Patches": lambda _: patch_count,
             "Score": lambda s: s.score,
-            "Patch": lambda s: s.patch_index,
+            "Farthest patch": lambda s: s.patch_index,
             "Nearest vector": lambda s: s.vector_id,
             "Version": lambda _: version,
         },

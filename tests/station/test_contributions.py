@@ -77,7 +77,7 @@ def test_patches_that_the_full_bank_covers_are_withheld(line):
     uncovered_count = (line.compute_distances(patches) > line.get_head().filter_threshold).sum()
     with line.open_station() as station:
         station.add_approved_patches(patches)
-        assert 1 <= count_rows(line.sync_station(station)) <= uncovered_count < 200
+        assert 1 <= count_rows(line.sync_station(station)) <= 3 * uncovered_count < 200
     assert line.compute_distances(patches[-1:]) == 0
 
 
@@ -95,6 +95,49 @@ def test_rechecks_keep_every_raw_patch_covered_while_rows_are_evicted(line):
     radius = line.compute_distances(np.concatenate(batches)).max()
     assert radius <= max(head.coverage_radius, head.filter_threshold) * 1.00001
     assert head.vector_count < 3000
+
+
+def create_points(line, *points):
+    return np.pad(np.array(points, np.float32), ((0, 0), (0, line.DIMENSION - 2)))
+
+
+def test_a_witness_stays_covered_when_its_row_is_evicted(line):
+    line.create_part_type(capacity=5)
+    line.publish_vectors(create_points(line, (0, 0), (10.5, 0), (100, 0), (110, 0), (200, 0)))
+    exposed = create_points(line, (-9, 0), (19.5, 0))
+    # Between two rows, very near one row, and near an isolated row.
+    safe = create_points(line, (5, 5), (-1, 0), (209.5, 0))
+    required = create_points(line, (300, 0))
+    with line.open_station() as station:
+        station.add_approved_patches(np.concatenate([safe, exposed]))
+        assert line.sync_station(station) == []
+        station.add_approved_patches(np.concatenate([required, *[safe] * 20]))
+        (receipt,) = line.sync_station(station)
+    assert receipt.digest == compute_digest(np.concatenate([required, exposed]))
+    line.publish_vectors(create_points(line, (400, 0)))
+    assert 12 < line.compute_distances(exposed).max() <= line.get_head().coverage_radius
+
+
+@pytest.mark.parametrize(("upload_budget", "expected_count"), [(100, 3), (2, 2)])
+def test_witnesses_are_limited_and_the_most_exposed_go_first(line, upload_budget, expected_count):
+    line.create_part_type(capacity=2)
+    line.publish_vectors(create_points(line, (0, 0), (10, 0)))
+    patches = create_points(line, (300, 0), (-9, 0), (-8, 0), (-7, 0), (-6, 0))
+    with line.open_station(upload_vectors_per_hour=upload_budget) as station:
+        station.add_approved_patches(patches)
+        (receipt,) = line.sync_station(station)
+    assert receipt.digest == compute_digest(patches[:expected_count])
+
+
+def test_a_defect_supplies_no_witness_to_a_later_contribution(line):
+    line.create_part_type(capacity=12)
+    line.publish_vectors(create_points(line, *[(10 * index, 0) for index in range(12)]))
+    defect = create_points(line, (0, 100), (10.5, 100), *[(x, 108) for x in range(-5, 2)])
+    with line.open_station() as station:
+        station.add_approved_patches(defect)
+        assert count_rows(line.sync_station(station)) == 6
+        station.add_approved_patches(create_points(line, (300, 0)))
+        assert count_rows(line.sync_station(station)) == 1
 
 
 def test_patches_are_sent_after_the_retraction_of_another_stations_covering_rows(line):
@@ -173,13 +216,13 @@ def test_the_disk_budget_evicts_only_summarized_patches(line):
         with pytest.raises(errors.InvalidInputError, match="disk_budget_bytes"):
             station.add_approved_patches(line.sample_patches(30_000))
         for _ in range(4):
-            station.add_approved_patches(line.sample_patches(5000))
+            station.add_approved_patches(line.sample_patches(3900))
         with pytest.raises(errors.OverloadedError, match="sync_contributions"):
-            station.add_approved_patches(line.sample_patches(5000))
-        assert station.get_state().patch_count == 20_000
+            station.add_approved_patches(line.sample_patches(3900))
+        assert station.get_state().patch_count == 15_600
         for _ in range(6):
             line.sync_station(station)
-            station.add_approved_patches(line.sample_patches(5000))
+            station.add_approved_patches(line.sample_patches(3900))
             assert station.get_state().used_disk_bytes <= budget_bytes
         assert station.get_state().discarded_patch_count == 0
     assert (line.directory / "s1" / "station.sqlite").stat().st_size <= budget_bytes

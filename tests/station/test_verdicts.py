@@ -72,6 +72,13 @@ def test_a_verdict_compares_the_largest_exact_distance_with_the_threshold(line, 
     assert np.isnan(fast_verdict.distances[:-1]).all()
 
 
+def test_a_calibration_on_approved_parts_logs_a_warning(line, station, caplog):
+    station.calibrate_threshold(parts := line.sample_parts(19), 0.05)
+    assert not caplog.records
+    station.calibrate_threshold([*parts, line.export_bank()[:20]], 0.05)
+    assert "1 of normal_parts contain bank rows" in caplog.text
+
+
 def test_bad_input_or_a_missing_calibration_never_passes(line):
     line.create_part_type()
     with line.open_station() as station:
@@ -84,7 +91,8 @@ def test_bad_input_or_a_missing_calibration_never_passes(line):
         assert station.inspect_part(part).outcome == "pass"
         with_nan = part.copy()
         with_nan[7, 1] = np.nan
-        for patches in (with_nan, part[:0], part[:, :3], part[0], "text", None):
+        batch = part.reshape(2, 5, 8, -1)
+        for patches in (with_nan, batch, part[:0], part[:, :3], part[0], "text", None):
             verdict = station.inspect_part(patches)
             assert verdict.outcome == "not_inspected"
             assert verdict.reason.startswith("InvalidInputError")
@@ -110,9 +118,9 @@ def test_each_version_gets_the_exact_threshold_from_few_rescored_patches(
     station.calibrate_threshold(parts)
     patch_counts, score_patches = [], RemoteBank.score_patches
 
-    def count_patches(bank, patches, version=None):
+    def count_patches(bank, patches, *arguments):
         patch_counts.append(len(patches))
-        return score_patches(bank, patches, version)
+        return score_patches(bank, patches, *arguments)
 
     monkeypatch.setattr(RemoteBank, "score_patches", count_patches)
     # Rows are added, then evicted: the threshold falls, then rises.

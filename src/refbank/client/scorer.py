@@ -77,7 +77,7 @@ class Scorer:
             await self._refresh_route()
         elif time.monotonic() - self._refreshed_at > ROUTE_LIFETIME_SECONDS:
             self.request_refresh()
-        reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches")
+        reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
         try:
             return await self._fan_out.score_patches(patches, query, excluded_ids)
         except UnavailableError as error:
@@ -106,7 +106,7 @@ class Scorer:
         excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         async def attempt_scoring() -> ScoreResult:
-            if query.version is not None or self.floor is None:
+            if self.floor is None or query.version not in (None, self.floor[0]):
                 return await self._score_once(patches, query, excluded_ids)
             version, digest = self.floor
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)

@@ -126,6 +126,9 @@ class _HeldOutParts:
         self._vector_ids = np.full(shape[0], -1, np.int64)
         self._bounds_version: tuple[int, str] | None = None
 
+    def count_parts_in_bank(self) -> int:
+        return int(np.count_nonzero(np.minimum.reduceat(self._bounds, self._starts) == 0))
+
     def select_sample_indices(self) -> list[list[int]]:
         """Return the farthest patches of the highest-scoring parts; a short part repeats them."""
         bounds = np.split(self._bounds, self._starts[1:])
@@ -236,7 +239,14 @@ class Calibrator:
             try:
                 file = _write_parts(self._directory, normal_parts, dimension)
                 parts = _HeldOutParts(self._directory, file, false_reject_rate)
-                return self._calibrate_on(parts, bank)
+                calibration = self._calibrate_on(parts, bank)
+                if count := parts.count_parts_in_bank():
+                    logger.warning(
+                        "%d of normal_parts contain bank rows; if they were approved, the "
+                        "threshold is too low",
+                        count,
+                    )
+                return calibration
             finally:
                 self._delete_unused_files()
 

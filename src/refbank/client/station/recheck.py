@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
 from refbank.client.station.database import Database
 from refbank.client.station.reference_set import ReferenceSet, Segment
 from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.client.station.witnesses import NOVEL_DISTANCE
 from refbank.protocol.manifests import Manifest
 from refbank.vectors import VectorIds, Vectors
 
@@ -37,6 +40,7 @@ def invalidate_covers(
         array_ids = reference_set.list_array_ids() if is_lost or len(removed_ids) else []
         for segment in reference_set.read_segments(array_ids):
             is_stale = _find_members(segment.coverage["vector_id"], removed_ids) | is_lost
+            is_stale |= _find_members(segment.coverage["second_vector_id"], removed_ids)
             if is_stale.any():
                 segment.coverage["distance"][is_stale] = np.inf
                 segment.coverage["vector_id"][is_stale] = -1
@@ -48,6 +52,25 @@ def invalidate_covers(
             properties.newest_version = None
 
 
+def _find_nearest_rows(
+    bank: RemoteBank, patches: Vectors, threshold: float
+) -> dict[str, NDArray[Any]]:
+    """Return the coverage fields of `patches`. Only a possible witness gets a second row."""
+    first = bank.score_patches(patches)
+    second_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+    is_near = first.distances < NOVEL_DISTANCE * threshold
+    if is_near.any():
+        second = bank.score_patches(patches[is_near], first.version, first.vector_ids[is_near])
+        second_distances[is_near], second_ids[is_near] = second.distances, second.vector_ids
+    return {
+        "distance": first.distances,
+        "vector_id": first.vector_ids,
+        "second_distance": second_distances,
+        "second_vector_id": second_ids,
+        "is_novel": ~is_near & (threshold > 0),
+    }
+
+
 def _score_group(
     database: Database,
     reference_set: ReferenceSet,
@@ -57,18 +80,21 @@ def _score_group(
 ) -> None:
     patches = np.concatenate([vectors for _, _, vectors in group])
     starts = range(0, len(patches), REQUEST_PATCH_COUNT)
-    results = [bank.score_patches(patches[i : i + REQUEST_PATCH_COUNT]) for i in starts]
-    distances = np.concatenate([result.distances for result in results])
-    vector_ids = np.concatenate([result.vector_ids for result in results])
+    results = [
+        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold)
+        for i in starts
+    ]
+    fields = {name: np.concatenate([result[name] for result in results]) for name in results[0]}
+    newest_version = bank.client.get_floor(bank.part_type)
     with database.update_properties() as properties:
-        properties.newest_version = (results[-1].version, results[-1].digest)
+        properties.newest_version = newest_version
         for segment, row_indices, _ in group:
             count = len(row_indices)
-            segment.coverage["distance"][row_indices] = distances[:count]
-            segment.coverage["vector_id"][row_indices] = vector_ids[:count]
+            fields["is_novel"][:count] |= segment.coverage["is_novel"][row_indices]
+            for name, values in fields.items():
+                segment.coverage[name][row_indices], fields[name] = values[:count], values[count:]
             segment.scored_version = head.version
             reference_set.write_coverage(segment)
-            distances, vector_ids = distances[count:], vector_ids[count:]
 
 
 def score_uncovered(

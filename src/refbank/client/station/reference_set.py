@@ -16,7 +16,16 @@ from refbank.vectors import Vectors, convert_to_rows
 
 _SEGMENT_BYTES = 4 * 2**20
 _SEGMENT_OVERHEAD_BYTES = 16 * 2**10  # partly filled pages and the rows of the tables
-_COVERAGE_DTYPE = np.dtype([("distance", "<f4"), ("vector_id", "<i8"), ("state", "u1")])
+_COVERAGE_DTYPE = np.dtype(
+    [
+        ("distance", "<f4"),
+        ("vector_id", "<i8"),
+        ("second_distance", "<f4"),
+        ("second_vector_id", "<i8"),
+        ("is_novel", "?"),
+        ("state", "u1"),
+    ]
+)
 
 
 class PatchState(enum.IntEnum):
@@ -33,7 +42,7 @@ class Segment:
     batch_id: int
     scored_version: int  # the distances above the filter threshold are at least this recent
     # For each patch: the `distance` to the bank row `vector_id` (infinity and -1 if no row is
-    # known), and its `state`.
+    # known), likewise for the second nearest row if the first is known, and its `state`.
     coverage: NDArray[np.void]
 
     def find_withheld(self, above_distance: float = -1.0) -> NDArray[np.intp]:
@@ -170,6 +179,10 @@ class ReferenceSet:
         statement = "SELECT total(row_count), total(waiting_count) FROM segments"
         patch_count, waiting_count = self._database.run_query(statement)[0]
         return int(patch_count), int(waiting_count)
+
+    def count_unsummarized_patches(self) -> int:
+        statement = "SELECT total(row_count) FROM segments WHERE residual_radius IS NULL"
+        return int(self._database.run_query(statement)[0][0])
 
     def list_batch_ids(self) -> list[int]:
         statement = "SELECT batch_id FROM batches"

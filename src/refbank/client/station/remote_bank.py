@@ -52,23 +52,31 @@ class RemoteBank:
         )
 
     def score_live_patches(
-        self, patches: ArrayLike, *, version: int | None = None, top_count: int | None = None
+        self,
+        patches: ArrayLike,
+        *,
+        version: int | None = None,
+        top_count: int | None = None,
+        excluded_ids: VectorIds | None = None,
     ) -> ScoreResult:
         return self.client.score_patches(
             self.part_type,
             patches,
             version=version,
             top_count=top_count,
+            excluded_vector_ids=excluded_ids,
             extractor_id=self.extractor_id,
             timeout_seconds=self.timeout_seconds,
         )
 
-    def score_patches(self, patches: Vectors, version: int | None = None) -> ScoreResult:
+    def score_patches(
+        self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None
+    ) -> ScoreResult:
         """Score in the background: under overload, yield to live parts until the timeout."""
         deadline = time.monotonic() + self.timeout_seconds
         while True:
             try:
-                return self.score_live_patches(patches, version=version)
+                return self.score_live_patches(patches, version=version, excluded_ids=excluded_ids)
             except OverloadedError:
                 if time.monotonic() + _OVERLOAD_DELAY_SECONDS > deadline:
                     raise

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -256,6 +257,10 @@ class Station:
         """
         try:
             self._check_open()
+            if math.prod((shape := getattr(patches, "shape", ()))[:-3]) > 1:
+                raise InvalidInputError(
+                    f"patches has shape {shape}; expected one part, not a batch"
+                )
             deadline = time.monotonic() + timeout_seconds
             if self._floor.value is None:
                 self._floor.advance_to_head(self._get_bank(timeout_seconds))

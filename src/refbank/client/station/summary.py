@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.client.station.reference_set import PatchState, ReferenceSet
+from refbank.client.station.reference_set import PatchState, ReferenceSet, Segment
 from refbank.coreset import extend_greedy
 from refbank.search import ExactIndex, search_indexes
 from refbank.vectors import Vectors
@@ -124,6 +124,22 @@ class Candidates:
                 self.cover_with(selections[-1])
         segment_indices = np.searchsorted(self._starts, self._selected, "right") - 1
         return np.concatenate(selections), self._batch_ids[segment_indices]
+
+    def read_segments(self, covered: Indices) -> Iterator[Segment]:
+        """Yield the segments as if the kept points nearest to `covered` were already bank rows."""
+        parts = dict(self._split_by_segment(covered))
+        for segment in self._reference_set.read_segments(item.array_id for item in self._ranges):
+            if (part := parts.get(segment.array_id)) is not None:
+                coverage, rows = segment.coverage, self._row_indices[part]
+                # Another station's point may replace a kept one, however isolated it is now.
+                coverage["second_distance"][rows] = np.minimum(
+                    coverage["distance"][rows], self._distances[part] + self._threshold
+                )
+                coverage["distance"][rows], coverage["is_novel"][rows] = (
+                    self._distances[part],
+                    False,
+                )
+            yield segment
 
     def record_selection(self) -> float:
         """Mark the selected patches as sent. Return the residual radius of all the others."""

@@ -16,6 +16,7 @@ from refbank.client.station.recheck import invalidate_covers, score_uncovered
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.summary import POOL_BYTES, Candidates
+from refbank.client.station.witnesses import WITNESSES_PER_REQUIRED_PATCH, take_witnesses
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Receipt
@@ -125,16 +126,35 @@ class Synchronizer:
         if properties.dimension is None:
             return
         threshold, dimension = properties.filter_threshold, properties.dimension
+        new_count = self._reference_set.count_unsummarized_patches()
         while available_count > 0:
             candidates = Candidates(self._reference_set, array_ids, threshold, dimension)
             for points in self._read_kept_points(properties.checked_version):
                 candidates.cover_with(points)
             max_count = min(available_count, POOL_BYTES // (4 * dimension))
+            uncovered = candidates.find_uncovered()
             vectors, origins = candidates.select_farthest(max_count)
             with database.open_transaction():
                 residual_radius = candidates.record_selection()
                 if len(vectors) == 0:
                     return
+                if threshold > 0 and self.last_error is None:
+                    witnesses = list(
+                        take_witnesses(
+                            self._reference_set,
+                            candidates.read_segments(uncovered),
+                            threshold,
+                            len(vectors) / max(new_count, len(vectors)),
+                            min(
+                                WITNESSES_PER_REQUIRED_PATCH * len(vectors),
+                                max_count - len(vectors),
+                            ),
+                        )
+                    )
+                    vectors = np.concatenate([vectors, *(rows for rows, _ in witnesses)])
+                    origins = np.concatenate(
+                        [origins, *(np.full(len(rows), batch_id) for rows, batch_id in witnesses)]
+                    )
                 with database.update_properties() as properties:
                     properties.spent_vector_count += len(vectors)
                 self._reference_set.evict_segments(vectors.nbytes + origins.nbytes)

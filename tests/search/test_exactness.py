@@ -36,7 +36,7 @@ def enable_planes_and_homes_for_small_banks():
         patch.setattr(clustering, "MIN_PLANE_ROWS", 4000)
         patch.setattr(clustering, "MAX_PLANE_SURVIVAL", 2)
         patch.setattr(query, "MIN_HOME_CELLS", 2)
-        patch.setattr(query, "MIN_HOME_QUERIES", 20)
+        patch.setattr(query, "HOME_QUERIES_PER_CELL", 5)
         yield
 
 
@@ -97,9 +97,7 @@ def test_search_equals_brute_force(
     ):
         assert_array_equal(actual_array, expected_array)
     # A bound equal to the answer leaves no slack that could hide a margin that is too small.
-    for batch in slice(None), slice(query.MIN_HOME_QUERIES - 1):
-        _, found_ids = search_indexes(indexes, patches[batch], upper_bounds=expected[0][batch])
-        assert_array_equal(found_ids, expected[1][batch])
+    assert_array_equal(search_indexes(indexes, patches, upper_bounds=expected[0])[1], expected[1])
 
 
 @settings(max_examples=150, deadline=None)

@@ -217,7 +217,9 @@ def seed_slots(
         query = workspace.queries[slot.query]
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
             visitors[position] = -1
-        if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
+        if query.is_seeded or (
+            query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm
+        ):
             continue
         group, group_distance = slot.anchor if has_planes else 0, INFINITY
         for block_index in range(0 if has_planes else block_count):

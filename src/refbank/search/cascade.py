@@ -15,7 +15,12 @@ from refbank.search.boxes import (
     seed_slots,
 )
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
-from refbank.search.compiler import compile_entry_point, compile_function, compile_inline
+from refbank.search.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_in_caller,
+    compile_inline,
+)
 from refbank.search.homes import guess_homes
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
@@ -104,9 +109,34 @@ def _add_slot(
     return True
 
 
-@compile_function
+@compile_inline
+def _set_pass_limits(
+    workspace: StructPointer, slot_count: int, is_last_pass: bool, has_near_pass: bool
+) -> bool:
+    """Set the range of box distances that each slot scans; return whether any slot has one."""
+    is_needed = is_last_pass
+    for slot_index in range(slot_count):
+        slot = workspace.slots[slot_index]
+        query, limit = workspace.queries[slot.query], get_box_limit(workspace, slot)
+        if is_last_pass:
+            # The passes overlap, because a group's bound may round above that of its leaf.
+            slot.box_floor = slot.box_limit * ROUND_DOWN if has_near_pass else -1
+            slot.box_limit = limit
+        else:
+            slot.box_floor = -1
+            slot.box_limit = -1 if query.is_seeded else limit * NEAR_LEAF_FRACTION
+            is_needed, query.is_seeded = is_needed or not query.is_seeded, True
+    return is_needed
+
+
+@compile_in_caller
 def _search_cell(
-    search: StructPointer, part: StructPointer, cell_index: int, member_count: int, round_index: int
+    search: StructPointer,
+    part: StructPointer,
+    cell_index: int,
+    member_count: int,
+    round_index: int,
+    is_seed_only: bool,
 ) -> None:
     """Search one cell in all segments for the queries in `workspace.members`."""
     workspace, partition, slot_count = search.workspace, part.partition, int64(0)
@@ -140,17 +170,12 @@ def _search_cell(
             seed_slots(search, partition, segment, cell_index, slot_count, has_planes)
         has_near_pass = is_near and has_basis and leaf_count >= MIN_TWO_PASS_LEAVES
         for is_last_pass in (False, True):
-            if search.is_seed_only if is_last_pass else not has_near_pass:
+            if is_seed_only if is_last_pass else not has_near_pass:
                 continue
-            for slot_index in range(slot_count):
-                slot = workspace.slots[slot_index]
-                # The passes overlap, because a group's bound may round above that of its leaf.
-                is_second_pass = is_last_pass and has_near_pass
-                slot.box_floor = slot.box_limit * ROUND_DOWN if is_second_pass else -1
-                slot.box_limit = get_box_limit(workspace, slot)
-                if not is_last_pass:
-                    slot.box_limit *= NEAR_LEAF_FRACTION
-            scan_chunk(search, partition, segment, cell_index, slot_count, has_planes, is_last_pass)
+            if _set_pass_limits(workspace, slot_count, is_last_pass, has_near_pass):
+                scan_chunk(
+                    search, partition, segment, cell_index, slot_count, has_planes, is_last_pass
+                )
         for slot_index in range(slot_count):
             workspace.slots[slot_index].seed_row = -1
 
@@ -158,6 +183,14 @@ def _search_cell(
 @compile_inline
 def _add_member(members: Pointer, column: int, query_index: int) -> None:
     members[column * MEMBER_WORDS + (query_index >> 6)] |= 1 << (query_index & 63)
+
+
+@compile_inline
+def _has_members(words: Pointer) -> bool:
+    mask = 0
+    for word_index in range(MEMBER_WORDS):
+        mask |= words[word_index]
+    return mask != 0
 
 
 @compile_inline
@@ -241,17 +274,24 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
         part, active_count = search.parts[part_index], 0
         partition = part.partition
         for cell_index in range(partition.cell_count):
-            mask = 0
-            for word_index in range(MEMBER_WORDS):
-                mask |= members[cell_index * MEMBER_WORDS + word_index]
-            if mask:
+            if _has_members(members + cell_index * MEMBER_WORDS):
                 active_cells[active_count] = cell_index
                 active_count += 1
         for position in range(active_count):
             cell_index, member_count = active_cells[position], int64(0)
             words = members + cell_index * MEMBER_WORDS
+            # A cell of high rank is read in full, so it is only seeded if the next round reads it.
+            later_words = words + search.column_count * MEMBER_WORDS
+            is_deferred = (
+                round_index == NEAREST_ROUND
+                and partition.cells[cell_index].stage_count > 1
+                and not search.is_seed_only
+                and _has_members(later_words)
+            )
             for word_index in range(word_count):
                 mask, words[word_index] = words[word_index], 0
+                if is_deferred:
+                    later_words[word_index] |= mask
                 while mask:
                     query_index = 64 * word_index + find_first_bit(mask)
                     mask &= mask - 1
@@ -263,11 +303,18 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
             upcoming = active_cells[min(position + 1, active_count - 1)]
             workspace.projection.upcoming_basis_start = partition.cells[upcoming].basis_start
             _prefetch_cell(part, upcoming, active_cells[min(position + 2, active_count - 1)])
-            _search_cell(search, part, cell_index, member_count, round_index)
+            _search_cell(
+                search,
+                part,
+                cell_index,
+                member_count,
+                round_index,
+                is_deferred or search.is_seed_only != 0,
+            )
         members = members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
 
 
-@compile_inline
+@compile_in_caller
 def _search_other_cells(search: StructPointer, open_count: int) -> None:
     """Run the rounds after the home round."""
     workspace, members = search.workspace, search.workspace.cell_members

@@ -66,6 +66,15 @@ def compile_function(function: Kernel) -> Kernel:
     return kernel
 
 
+def compile_in_caller(function: Kernel) -> Kernel:
+    """Compile `function` as part of its only caller.
+
+    Numba generates code for all of a function's callees again, so outer functions are expensive.
+    """
+    kernel: Kernel = njit(inline="always", **_OPTIONS)(function)
+    return kernel
+
+
 def compile_inline(function: Kernel) -> Kernel:
     """Compile `function` for inlining into other kernels."""
     kernel: Kernel = njit(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)(function)

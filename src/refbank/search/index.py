@@ -15,7 +15,7 @@ from refbank.search.distances import compute_distances
 from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows
 from refbank.search.planes import Planes
-from refbank.search.query import Search
+from refbank.search.query import Search, prepare_homes
 from refbank.search.scope import get_scope
 from refbank.search.segment import Segment
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
@@ -48,6 +48,8 @@ class ExactIndex:
         else:
             ids = _convert_new_ids(row_ids, len(rows), "row_ids")
         parts = [Part.build(rows, ids, thread_count, expected_query_count)] if len(rows) else []
+        if parts and expected_query_count == np.inf:
+            prepare_homes(get_scope(parts))
         return cls(rows.shape[1], parts)
 
     @classmethod

@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search.cascade import search_batch
-from refbank.search.homes import NO_HOMES, encode_homes
+from refbank.search.homes import encode_homes
 from refbank.search.layout import SKETCH_AXES
 from refbank.search.partition import Indices, sort_labels
 from refbank.search.scope import Scope
-from refbank.search.structs import Struct, create_struct
+from refbank.search.structs import create_struct
 from refbank.search.threads import map_in_threads
 from refbank.search.workspace import (
     BATCH_QUERIES,
@@ -25,11 +25,12 @@ from refbank.search.workspace import (
 from refbank.vectors import Distances, Vectors
 
 MIN_THREAD_QUERIES = 16
+MAX_INTERLEAVED_CELLS = 8
 MIN_VERDICT_QUERIES = 8
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
-MIN_HOME_QUERIES = 256  # A smaller search does not repay measuring the clearances.
+HOME_QUERIES_PER_CELL = 8  # Fewer queries do not repay measuring the clearances.
 # In typical radii. A smaller clearance settles few patches, and a larger one is slow to measure.
-MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.5
+MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.0
 
 _NEW_QUERY = QUERY.allocate(1)
 _NEW_QUERY[["distance", "row_id", "excluded_row_id", "home_column"]] = np.inf, -1, -1, -1
@@ -41,10 +42,10 @@ class Search:
     def __init__(self, scope: Scope, patches: Vectors, thread_count: int) -> None:
         self._scope, self._patches, self._thread_count = scope, patches, thread_count
         self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
-        if scope.homes is None and len(patches) >= MIN_HOME_QUERIES:
-            scope.homes = NO_HOMES  # Other threads do not repeat the measurement or wait for it.
-            scope.homes = _measure_homes(scope)
-        self.homes = scope.homes or NO_HOMES
+        scope.query_count += len(patches)
+        if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
+            prepare_homes(scope)
+        self._homes = scope.homes
 
     def find_nearest(
         self,
@@ -69,7 +70,7 @@ class Search:
                 workspace=workspace,
                 part_count=len(scope.partitions),
                 parts=scope.parts,
-                homes=self.homes,
+                homes=self._homes,
                 column_count=sum(scope.column_counts),
                 dimension=self._patches.shape[1],
                 patches=self._patches[batch],
@@ -92,6 +93,10 @@ class Search:
         )
         if batch_count <= 1:
             return [slice(None)] if selection is None else [selection]
+        if count <= BATCH_QUERIES and scope.cell_count <= MAX_INTERLEAVED_CELLS:
+            # Every thread reads most leaves anyway, and adjacent defective patches cost the most.
+            order = np.arange(count) if selection is None else selection
+            return [order[first::batch_count] for first in range(batch_count)]
         if scope.cell_count == 1:
             batches = np.array_split(np.arange(count), batch_count)
             if selection is None:
@@ -126,22 +131,23 @@ class Search:
         return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
 
 
-def _measure_homes(scope: Scope) -> Struct:
-    """Return the cells with a useful clearance, by searching for each center outside its cell."""
+def prepare_homes(scope: Scope) -> None:
+    """Set `scope.homes` once, by searching for each center outside its own cell."""
+    if not scope.home_lock.acquire(blocking=False):
+        return
     dimension = scope.partitions[0].dimension
     if scope.cell_count < MIN_HOME_CELLS or dimension < SKETCH_AXES:
-        return NO_HOMES
+        return
     centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
     radii = np.concatenate([partition.cells["typical_radius"] for partition in scope.partitions])
     pairs = zip(scope.partitions, scope.column_counts, strict=True)
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
     search = Search(scope, centers, 1)
-    search.homes = NO_HOMES
-    search.queries["distance"], search.queries["home_column"] = MAX_CLEARANCE * radii, columns
+    search.queries["distance"] = MAX_CLEARANCE * np.minimum(radii, np.quantile(radii, 0.9))
+    search.queries["home_column"] = columns
     search.find_nearest()
     clearances = search.queries["distance"]
     is_home = clearances > MIN_CLEARANCE * radii
-    if is_home.mean() < 0.5:
-        return NO_HOMES
-    return encode_homes(centers[is_home], columns[is_home], clearances[is_home])
+    if is_home.mean() >= 0.5:
+        scope.homes = encode_homes(centers[is_home], columns[is_home], clearances[is_home])

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import threading
 import weakref
 from collections.abc import Sequence
 
+from refbank.search.homes import NO_HOMES
 from refbank.search.layout import PART
 from refbank.search.part import Part
 from refbank.search.structs import Struct
@@ -25,7 +27,8 @@ class Scope:
             sum(self.column_counts),
             max(part.plane_column_count for part in parts),
         )
-        self.homes: Struct | None = None  # set by the first search that repays measuring them
+        self.homes, self.query_count = NO_HOMES, 0
+        self.home_lock = threading.Lock()  # held for good by the thread that measures the homes
         key, scopes = tuple(map(id, parts)), _scopes
         self._references = [weakref.ref(part, lambda _: scopes.pop(key, None)) for part in parts]
 

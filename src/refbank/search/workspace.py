@@ -37,6 +37,7 @@ QUERY = StructType(
     excluded_row_id=int64,
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
+    is_seeded=int32,  # whether it has scanned its nearest leaves in a large cell
     home_column=int32,  # a cell that only the home round searches, or -1
     clearance=float32,  # of the home cell; from the query itself once it has been projected
 )

@@ -130,7 +130,7 @@ def main():
     add_bank_options(parser)
     parser.add_argument("--skip-greedy", action="store_true", help="omit the radius comparison")
     parser.add_argument("--increment-count", type=int, default=3)
-    parser.add_argument("--flood-seconds", type=float, default=240, help="0: omit the flood")
+    parser.add_argument("--flood-seconds", type=float, default=420, help="0: omit the flood")
     options = parser.parse_args()
     scenario = create_scenario(
         options,

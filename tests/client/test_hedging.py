@@ -23,7 +23,7 @@ def test_hedges_back_off_when_no_replica_answers(monkeypatch):
     monkeypatch.setattr(fan_out, "race_nodes", let_two_attempts_be_late)
     route = SimpleNamespace(
         part_type=SimpleNamespace(name="door", shard_count=1),
-        replicas=[SimpleNamespace(url="a", site="main", shards=(0,))],
+        replicas=[SimpleNamespace(url="a", site="main", version=0, shards=(0,))],
         version=0,
     )
     routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)

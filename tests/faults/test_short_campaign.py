@@ -103,4 +103,5 @@ class TestDiskRegressions:
     """Each of these faults once stopped publishing or scoring; see journal/faults-findings.md."""
 
     def test_promises_hold(self, tmp_path):
-        assert_promises_hold_in_sandbox(tmp_path, 7, ["fill_replica_disks", "block_replica_disks"])
+        fault_names = ["fill_replica_disks", "block_replica_disks", "fill_plant_disks"]
+        assert_promises_hold_in_sandbox(tmp_path, 7, fault_names)

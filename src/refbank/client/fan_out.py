@@ -31,6 +31,7 @@ Shards = tuple[int, ...]
 PATCHES_PER_PART = 800
 _MIN_HEDGE_SECONDS = 0.07
 _INITIAL_PART_SECONDS = 0.04
+_LAGGING_SECONDS = 2.0  # how long a replica is avoided after refusing a version that it lacks
 _MAX_ASSUMED_SECONDS = 0.4  # the latency of a part, while no replica answers in time
 
 
@@ -80,6 +81,7 @@ class FanOut:
         self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
         self._routing: tuple[Manifest, Router] | None = None
         self._prober = QueueProber(transport, health)
+        self._lagging_until: dict[str, float] = {}  # by URL
 
     async def close(self) -> None:
         await self._prober.close()
@@ -91,15 +93,26 @@ class FanOut:
         route = self._routes.get_route()
         groups = self._group_shards(route)
         if len(groups) > 1:
-            return await self._score_in_two_rounds(route, groups, patches, query, excluded_ids)
+            return await self._score_in_two_rounds(groups, patches, query, excluded_ids)
         if query.version is None and route.version > (query.min_version or 0):
             query = msgspec.structs.replace(query, digest=route.digest)
-        return await self._score_shards(groups[0], patches, None, query, excluded_ids)
+        return await self._score_shards(next(iter(groups)), patches, None, query, excluded_ids)
 
-    def _group_shards(self, route: Route) -> list[Shards]:
-        """Cover all shards with few replicas, preferring responsive ones at this site."""
+    def _is_lagging(self, url: str) -> bool:
+        return url in self._lagging_until and time.monotonic() < self._lagging_until[url]
+
+    def _record_refusal(self, url: str, query: ScoreQuery) -> None:
+        version = query.version or query.min_version or 0
+        if any(r.url == url and r.version < version for r in self._routes.get_route().replicas):
+            self._lagging_until[url] = time.monotonic() + _LAGGING_SECONDS
+
+    def _group_shards(self, route: Route) -> dict[Shards, int]:
+        """Cover all shards with few replicas, preferring responsive ones at this site.
+
+        Return each group of shards with the version that its replica has loaded.
+        """
         remaining = set(range(route.part_type.shard_count))
-        groups = []
+        groups = {}
         while remaining:
             replicas = [r for r in route.replicas if not remaining.isdisjoint(r.shards)]
             if not replicas:
@@ -112,11 +125,13 @@ class FanOut:
                 replicas,
                 key=lambda replica: (
                     not self._health.is_unreachable(replica.url),
+                    not self._is_lagging(replica.url),
                     replica.site == self._site,
                     len(remaining.intersection(replica.shards)),
+                    replica.version,
                 ),
             )
-            groups.append(tuple(sorted(remaining.intersection(best.shards))))
+            groups[tuple(sorted(remaining.intersection(best.shards)))] = best.version
             remaining.difference_update(best.shards)
         return groups
 
@@ -125,7 +140,7 @@ class FanOut:
         local_urls = [replica.url for replica in replicas if replica.site == self._site]
         urls = self._health.sort_urls(local_urls)
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
-        if all(map(self._health.is_unreachable, urls)):
+        if all(self._health.is_unreachable(url) or self._is_lagging(url) for url in urls):
             urls = self._health.sort_urls(replica.url for replica in replicas)
         return urls
 
@@ -162,6 +177,8 @@ class FanOut:
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
                     self._prober.record_overload()
+                elif type(error) is UnavailableError:
+                    self._record_refusal(url, query)
                 self._routes.request_refresh()
                 raise
             self._health.record_utilization(url, reply.utilization)
@@ -201,17 +218,14 @@ class FanOut:
 
     async def _score_in_two_rounds(
         self,
-        route: Route,
-        groups: list[Shards],
+        groups: dict[Shards, int],
         patches: Vectors,
         query: ScoreQuery,
         excluded_ids: VectorIds | None,
     ) -> ScoreResult:
         """Send each patch to its home shard, then to each shard that could hold a nearer row."""
-        local_replicas = [replica for replica in route.replicas if replica.site == self._site]
-        loaded_version = min(replica.version for replica in local_replicas or route.replicas)
         manifest, router = await self._load_routing(
-            query.version or max(query.min_version or 0, loaded_version)
+            query.version or max(query.min_version or 0, min(groups.values()))
         )
         shard_query = ScoreQuery(
             version=manifest.version, digest=manifest.digest, extractor_id=query.extractor_id

@@ -144,6 +144,9 @@ OPERATIONS = {
     "add_member": Operation("Add a node.", list[messages.Member], messages.Member),
     "remove_member": Operation("Remove a node.", list[messages.Member]),
     "begin_restore": Operation("Begin a restore; return the lowest new version number.", int),
+    "restore_credential": Operation(
+        "Record a credential from a backup.", messages.Credential, messages.Credential
+    ),
     "find_missing_blobs": Operation("Return the digests still to upload.", list[str], list[str]),
     "store_blob": Operation("Store a blob and return its digest.", str, Content("Any bytes.")),
     "join_blobs": Operation("Concatenate stored blobs; return the digest.", str, list[str]),

@@ -100,6 +100,31 @@ def test_a_restored_cluster_continues_above_every_version(
         assert run_command(cluster, "backup", backup)[0] == 0
 
 
+@pytest.mark.parametrize("has_same_keys", [True, False])
+def test_a_revoked_token_stays_invalid_after_a_restore(tmp_path, run_command, has_same_keys):
+    options = {"node_count": 1, "metadata": "etcd", "tls": True}
+    cluster = LocalCluster(tmp_path / "old", **options)
+    if has_same_keys:
+        shutil.copytree(tmp_path / "old", tmp_path / "new")
+    with cluster:
+        client = cluster.create_client()
+        client.create_part_type("panel", 16, 200)
+        publish_vectors(client, 1)
+        valid, revoked = (client.create_credential("station", name) for name in ("s1", "s2"))
+        client.revoke_credential(revoked.credential.credential_id)
+        credentials = client.list_credentials()
+        assert run_command(cluster, "backup", tmp_path / "backup")[0] == 0
+    assert valid.token.encode() not in (tmp_path / "backup" / INDEX_NAME).read_bytes()
+
+    with LocalCluster(tmp_path / "new", **options) as cluster:
+        assert run_command(cluster, "restore", tmp_path / "backup")[0] == 0
+        with pytest.raises(errors.AuthenticationError):
+            cluster.create_client(revoked.token).get_manifest("panel")
+        assert cluster.create_client().list_credentials() == (credentials if has_same_keys else [])
+        if has_same_keys:
+            assert publish_vectors(cluster.create_client(valid.token), 2)[1] > 2
+
+
 def test_an_absent_or_newer_backup_is_refused(tmp_path):
     with pytest.raises(errors.InvalidInputError, match="missing or corrupt"):
         read_backup_index(tmp_path)

@@ -116,6 +116,7 @@ def test_every_operation_answers_as_described(
     call("remove_member", node_id=member.node_id)
 
     call("begin_restore")
+    call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")
     digest = call("store_blob", b"page", part_type="restored")
     assert call("find_missing_blobs", [digest], part_type="restored") == []

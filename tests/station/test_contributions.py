@@ -113,7 +113,7 @@ def test_a_witness_stays_covered_when_its_row_is_evicted(line):
         assert line.sync_station(station) == []
         station.add_approved_patches(np.concatenate([required, *[safe] * 20]))
         (receipt,) = line.sync_station(station)
-    assert receipt.digest == compute_digest(np.concatenate([required, exposed]))
+    assert receipt.digest == compute_vectors_digest(np.concatenate([required, exposed]))
     line.publish_vectors(create_points(line, (400, 0)))
     assert 12 < line.compute_distances(exposed).max() <= line.get_head().coverage_radius
 
@@ -126,7 +126,7 @@ def test_witnesses_are_limited_and_the_most_exposed_go_first(line, upload_budget
     with line.open_station(upload_vectors_per_hour=upload_budget) as station:
         station.add_approved_patches(patches)
         (receipt,) = line.sync_station(station)
-    assert receipt.digest == compute_digest(patches[:expected_count])
+    assert receipt.digest == compute_vectors_digest(patches[:expected_count])
 
 
 def test_a_defect_supplies_no_witness_to_a_later_contribution(line):

@@ -14,7 +14,7 @@ from refbank.errors import ConflictError, InvalidInputError
 from refbank.files import create_directory, read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import PartType
+from refbank.protocol.messages import Credential, PartType
 from refbank.storage.blobs import BlobStore
 
 BACKUP_FORMAT_VERSION = 1
@@ -31,6 +31,8 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = BACKUP_FORMAT_VERSION
     created_at: float
     entries: tuple[BackupEntry, ...]
+    credentials: tuple[Credential, ...] = ()  # without tokens
+    authority_digest: str | None = None  # of the cluster's CA certificate, if the client had one
 
 
 @contextmanager

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from blake3 import blake3
 
 from refbank.banks.backup import (
     INDEX_NAME,
@@ -24,6 +25,7 @@ from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_c
 from refbank.cli.output import create_progress, print_json, print_table
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
+from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.manifests import Manifest
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
@@ -41,6 +43,12 @@ def has_version(client: Client, entry: BackupEntry) -> bool:
     """Return whether the cluster's chain of versions includes the head of `entry`."""
     manifest = find_manifest(client, entry.part_type.name, entry.version) if entry.digest else None
     return manifest is not None and manifest.digest == entry.digest
+
+
+def compute_authority_digest(config: Path) -> str | None:
+    """Identify the cluster's keys: the authority is created with the secret that signs tokens."""
+    path = read_config_file(config, ClientConfig).ca_certificate
+    return None if path is None else blake3(path.read_bytes()).hexdigest()
 
 
 def print_index(index: BackupIndex, as_json: bool) -> None:
@@ -95,6 +103,7 @@ def run_backup_command(
                     f"{directory} holds version={entry.version} of part_type="
                     f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
                 )
+        credentials = tuple(client.list_credentials())
         created_at, entries, heads = time.time(), [], []
         for part_type in client.list_part_types():
             version, digest = 0, None
@@ -103,7 +112,12 @@ def run_backup_command(
                 version, digest = head.version, head.digest
                 heads.append(head)
             entries.append(BackupEntry(part_type=part_type, version=version, digest=digest))
-        index = BackupIndex(created_at=created_at, entries=tuple(entries))
+        index = BackupIndex(
+            created_at=created_at,
+            entries=tuple(entries),
+            credentials=credentials,
+            authority_digest=compute_authority_digest(config),
+        )
         if omitted := {e.part_type.name for e in previous if e.digest} - {
             h.part_type for h in heads
         }:

@@ -17,7 +17,13 @@ from refbank.banks.backup import (
     read_backup_index,
 )
 from refbank.banks.store import read_manifest
-from refbank.cli.backup import BackupArgument, find_manifest, has_version, print_index
+from refbank.cli.backup import (
+    BackupArgument,
+    compute_authority_digest,
+    find_manifest,
+    has_version,
+    print_index,
+)
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress
 from refbank.client.connection import Connection
@@ -26,6 +32,7 @@ from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.messages import Credential
 from refbank.storage.blobs import MissingBlobError
 
 _CONCURRENT_UPLOAD_COUNT = 4
@@ -68,12 +75,18 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
 
 
 async def _restore_entries(
-    client: Client, config: ClientConfig, directory: Path, entries: Sequence[BackupEntry]
+    client: Client,
+    config: ClientConfig,
+    directory: Path,
+    entries: Sequence[BackupEntry],
+    credentials: Sequence[Credential],
 ) -> None:
     connection = Connection(config.endpoints, config.token, config.ca_certificate)
     restore = RestoreClient(connection)
     try:
         await restore.begin_restore()
+        for credential in credentials:
+            await restore.restore_credential(credential)
         for entry in entries:
             part_type = entry.part_type
             await asyncio.to_thread(
@@ -130,6 +143,13 @@ def run_restore_command(
             _list_blobs(directory, entry)  # refuses an incomplete backup before any change
         if remaining or not index.entries:
             settings = read_config_file(config, ClientConfig)
-            uvloop.run(_restore_entries(client, settings, directory, list(remaining.values())))
+            # Tokens of the old cluster are valid again only if this one has the same keys.
+            has_new_keys = (
+                len({index.authority_digest, compute_authority_digest(config)} - {None}) > 1
+            )
+            credentials = () if has_new_keys else index.credentials
+            uvloop.run(
+                _restore_entries(client, settings, directory, list(remaining.values()), credentials)
+            )
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)

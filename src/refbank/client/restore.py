@@ -8,6 +8,7 @@ from pathlib import Path
 
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
+from refbank.protocol.messages import Credential
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
 _COMMIT_TIMEOUT_SECONDS = 1800.0
@@ -20,6 +21,10 @@ class RestoreClient:
     async def begin_restore(self) -> int:
         """Return the number of each part type's first new version."""
         return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS)
+
+    async def restore_credential(self, credential: Credential) -> None:
+        path = "/v1/restore/credentials"
+        await self._request("POST", path, Credential, DEFAULT_TIMEOUT_SECONDS, message=credential)
 
     async def find_missing_blobs(self, part_type: str, digests: Sequence[str]) -> list[str]:
         path, missing = format_path(part_type, "restore", "missing-blobs"), []

@@ -13,9 +13,10 @@ from aiohttp import web
 from refbank.errors import ConflictError
 from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Credential
 from refbank.server.api.requests import create_json_response, read_body, read_message
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
-from refbank.server.cluster import keys
+from refbank.server.cluster import administration, keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
 from refbank.server.ledger.archive import Archive
 from refbank.server.node import Node
@@ -35,6 +36,7 @@ class RestoreApi:
         path, roles = PART_TYPE + "/restore", ADMINISTRATORS
         return [
             Endpoint("POST", "/v1/restore", self.begin_restore, roles, "storage"),
+            Endpoint("POST", "/v1/restore/credentials", self.restore_credential, roles, "storage"),
             Endpoint("POST", path + "/missing-blobs", self.find_missing_blobs, roles, "group"),
             Endpoint("POST", path + "/blobs", self.store_blob, roles, "group", UPLOAD_PAGE_BYTES),
             Endpoint("POST", path + "/joined-blobs", self.join_blobs, roles, "group"),
@@ -54,6 +56,11 @@ class RestoreApi:
             puts = {keys.FIRST_VERSION: b"%d" % version}
             if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:
                 return create_json_response(version)
+
+    async def restore_credential(self, request: web.Request) -> web.Response:
+        credential = await read_message(request, Credential)
+        await administration.restore_credential(self._coordinator, credential)
+        return create_json_response(credential)
 
     async def _open_empty_archive(self, request: web.Request) -> Archive:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])

@@ -78,6 +78,16 @@ async def create_credential(
     return issued
 
 
+async def restore_credential(coordinator: Coordinator, credential: Credential) -> None:
+    """Record a credential from a backup, unless the cluster has a record of it."""
+    key = keys.CREDENTIALS + validate_name(credential.credential_id, "credential_id")
+    validate_name(credential.subject, "subject")
+    puts = {key: msgspec.json.encode(credential)}
+    if credential.revoked:
+        puts[keys.REVOCATIONS + credential.credential_id] = b"true"
+    await coordinator.write_catalog({key: 0}, puts)
+
+
 async def list_credentials(coordinator: Coordinator) -> list[Credential]:
     records = (await coordinator.transact(reads=[keys.CREDENTIALS])).records.values()
     ordered = sorted(records, key=lambda record: record.revision)

@@ -1,0 +1,70 @@
+# Release review
+
+A model that wrote none of the code reviewed it against its dependencies' documentation and issue
+trackers, ran it on other versions of them, and fuzzed its parsers. The test suite passed before the
+review began, so it had found none of the defects below.
+
+## Fuzzing
+
+| Input | Result before the fix |
+| --- | --- |
+| `.npy` with the dtype `\|S0` and the shape `(-1,)` | SIGFPE in `np.ndarray`: one request would kill a node |
+| `.npy` with the dtype `<M8[s/0]` | SIGFPE in `np.dtype`, which NumPy's header reader calls |
+| `.npy` with the dtype `()`, 4,000 minus signs, or a length of 3,900 hex digits | IndexError, MemoryError and ValueError in place of InvalidInputError |
+
+The fuzzer found the first; the others came from reading NumPy's parser. The earlier test mutated up
+to 4 header bytes, and could reach none. Generating headers from dtypes and shapes found nothing in
+300 examples, and the crash within 20,000. The first fix caught more exception types, which cannot
+stop a signal. Now msgspec validates the header before NumPy sees any of it.
+
+After that, 20,000 examples each of `.npy` bodies, segments, manifests, routers and fragmented frames
+passed with 512 MiB of spare address space, and so did 20,000 requests to a 4-node cluster:
+`pytest tests/fuzz tests/http/test_fuzz.py --hypothesis-profile=thorough`, 15 minutes.
+
+**Not fixed:** the arrays inside a shard base are not validated. With the digest check bypassed, 200
+single-bit flips gave 16 segmentation faults, 14 exceptions and 170 completed searches. A full
+validation would cost as much as a build, since a wrong bound gives a wrong score. Every read checks
+the BLAKE3 digest first, so only a node or an administrator's restore can supply such a blob.
+
+## Mismatches with dependencies
+
+| Dependency | Problem | Fix |
+| --- | --- | --- |
+| SQLite before 3.51.3 | A write during another connection's checkpoint can lose commits (the WAL-reset bug). All nodes of a host share one WAL. Not reproduced; the race is narrow. | Writers hold a `flock` until the commit's checkpoint returns |
+| SQLite | Closing a descriptor of the file drops the process's POSIX locks, and two threads raced to create it | A lock around the creation |
+| Numba | Cache files are not synced. Empty ones, as after a power loss, failed every start with EOFError. A full disk failed the call. Both reproduced. | One checksummed, synced file for each entry |
+| aiohttp | The default limit of 100 connections is shared by all hosts, so a paused etcd member could block calls to the others | A limit for each host |
+
+A rollback journal would also avoid the SQLite bug, but a paused reader would then block all writers.
+
+These needed no change: transactions stay far below etcd's 128 operations and 1.5 MiB; ranges are
+paged at one revision; history is compacted; a space alarm triggers defragmentation; writes are
+resent only after errors that precede the proposal; and the station's database uses
+`synchronous = FULL`.
+
+## Versions
+
+The suite ran with every dependency at its lower bound. Three bounds were false.
+
+| Bound | Symptom | Now |
+| --- | --- | --- |
+| aiohttp 3.12 | The server does not import: no `web.RequestKey` | 3.14 |
+| uvloop 0.21 | A cancelled connect closes its descriptor twice. Hedging cancels connects: blob writes failed with EBADF, and a node exited. Only the fault campaigns showed it. | 0.23 |
+| Rich 13 | An empty line before each error message | 14.3 |
+
+With msgspec 0.19 the product works, but the test that regenerates `openapi.json` fails, because
+`anyOf` has another order.
+
+## Maintenance
+
+- No import crossed the layers. A test now reads their order from the architecture guide.
+- A search for repeated lines found only signatures and field lists. Reading found shorter copies:
+  the format check (3 functions and 5 header classes), the vector digest (3), the directory lock and
+  the voter predicate (2 each). The history checker keeps its own digest, to stay independent.
+- The catalog and `cluster.toml` were decoded before their version was checked, so a later format
+  would have given a schema error.
+- A dead-code scan found only entry points and callbacks.
+- Of 95 variants of the four TOML files (line ends, byte-order marks, pasted characters and so on),
+  none was misread or crashed, and each rejection names the line or the field.
+- The stored-data fixture omits etcd's directory, which holds peer addresses. A test pins the bytes
+  of one etcd value.

@@ -56,4 +56,9 @@ copies of the product:
 - **An aborted run** has unpublished contributions and few snapshots, so its report has follow-up
   violations. Read the first one.
 - **Wrong guess:** I expected lost or duplicated contributions around garbage collection, lease
-  takeover and rejoining. There were none. Every finding was a node that looked healthy and was not.
+  takeover and rejoining. Random faults found none, only nodes that looked healthy and were not.
+  The one way to lose a contribution needed a pause at one line and a lost disk during it, on a
+  part type that published nothing meanwhile. The workload publishes every few seconds.
+- **A false alarm.** When calibration began to send stacked parts, the recorder stored them
+  unflattened, and 8 runs reported a wrong number of distances. The saved histories passed once
+  flattened, with every distance checked; none was run again.

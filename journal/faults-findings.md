@@ -3,13 +3,13 @@
 ## Problem
 
 The check lists what the requirements and the manuals promise, records clients under faults, and
-tests the record against each promise. Its author wrote none of the product and fixed nothing.
+tests the record against each promise. Its author had written none of the product.
 The method is in [faults-checker.md](faults-checker.md).
 
 ## Findings
 
-No run lost or duplicated an acknowledged contribution, or returned a wrong score or certificate.
-All seven findings were about liveness or repair.
+No random run lost or duplicated an acknowledged contribution, or returned a wrong score or
+certificate. The seven findings of the campaigns were all about liveness or repair.
 
 | # | Found by | What happened | Cause | Fix | Regression test |
 | --- | --- | --- | --- | --- | --- |
@@ -23,6 +23,38 @@ All seven findings were about liveness or repair.
 
 The causes of 4, 5 and 7 were inferred from logs and code; `reboot_silently` then reproduced 5.
 A stopped merge worker also blocked its part type for 63 s, which broke no promise; it is now 6 s.
+
+## Findings from reading the code
+
+With those fixed, random faults found nothing more. Five more findings came from asking what each
+step assumes between a check and its use, and then building exactly that sequence.
+
+| # | Sequence | What happened | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 8 | A node pauses after replicating an upload. The other disks are replaced, two at a time. It resumes | The contribution was acknowledged with 1 copy of 5. Without that node, the part type could not publish (P1) | A rejoining node refetches only what the ledger lists, and the append did not check that its copies still existed | The `disk-resets/` keys | `tests/faults/test_lost_copies.py` |
+| 9 | `fill_plant_disks`, seed 2401, 77f67bc | Parts were refused for 180 s, also at other sites, although current replicas were reachable (P5) | The client chose replicas by site and shard count, and ignored their versions. The fix of 2 needs another node in the same plant | A replica that refuses a version which it lacks is avoided for 2 s | That fault, and `tests/client/test_lagging_replicas.py` |
+| 10 | A defect is approved twice, and retracted after the outbox entry has expired | Recheck sent the withheld twin: the defect's distance fell from 82 to 0.03 | The quarantine needed the expired vectors | It also uses the covering vector IDs and the stored patches | `tests/station` |
+| 11 | The same with an old disk, and a station clock 10 minutes ahead | The same | The quarantine compared the station's clock with a node's | It uses versions and batch IDs | `tests/station` |
+| 12 | `cluster recover` from a survivor that lacks the last versions | A station that had seen them stayed above the head until the next contribution. The manual said so, but it stops a line | Unlike a restore, a recovery published nothing | It republishes every bank | `tests/faults/test_disasters.py` |
+
+Options for 8:
+
+- **One key that every repair writes,** and every write checks. A node with an empty disk that keeps
+  crashing would then fail every slow commit, so a minority could stop publishing. Not built.
+- **Replicating again after the append.** A resend that finds the entry is acknowledged at once, so
+  the window only moves. Not built.
+- **One key for each node, checked only for the majority that the writer counted.** A stale node is
+  never counted, so it delays nothing. It adds one range to a read and three comparisons to a
+  transaction, and no round trip. Chosen.
+
+It does not cover a copy that the scrubber deletes as corrupt during the same pause. That copy
+returns with the commit, or with the node's next full repair.
+
+For 9, excluding every replica whose version in the route is below the floor would be simpler. But a
+route is up to 10 s old, so after each commit a plant would send its parts over the WAN.
+
+Reading suggested more that did not fail: different faults at once, crashes of all nodes during a
+membership change, and input that makes a merge fail every time.
 
 ## Promises in the manuals, beyond P1 to P5
 
@@ -40,7 +72,11 @@ A stopped merge worker also blocked its part type for 63 s, which broke no promi
 | Nodes can be added, removed and replaced under load | Three membership faults, through the API |
 | A part type needs a majority of its storage group | `tests/faults/test_storage_groups.py` |
 | No decision depends on wall clocks | `jump_clocks`; `date -s` on separate machines |
+| After a restore, a second restore or a recovery, versions rise, a station resends what was lost exactly once, its patches are covered, its threshold is exact and `verify` passes | `tests/faults/test_disasters.py` |
+| P1 to P4 hold within all the limits of the input | Once: 60 part types of 1 to 1,000 dimensions and capacity 1 to 3,000, with magnitudes from 1e-39 to 1e16, ties, duplicates and retraction of everything |
+| Each role reaches only its endpoints; a revoked or edited token reaches none | Once: 460 requests to storage and scoring nodes, also after a crash and from empty disks. No file was readable by others, and no log held a secret |
+| The expected false-reject rate is at most the target | Once, on magnetic tile features: 0.87 ± 0.08% for 1% with 99 parts (150 calibrations, 4.7% of them above 3%), and 4.8 ± 0.2% for 5% with 199 |
+| A retracted defect does not return | Once: 8 variants with expiry, old disks, lost acknowledgements and offline syncs |
 
-Not checked independently, only by their authors' tests: backup and restore, `cluster recover` (the
-checker requires consecutive version numbers), access control, monitoring, calibration's
-false-reject rate, the station's quarantine and disk budget, and P5 at full bank size.
+Checked only by their authors: monitoring, the station's disk budget, the speed figures, and P4 and
+P5 at full bank size.

@@ -23,7 +23,7 @@ def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names):
     probe = "from refbank.testing.faults.sandbox import *; n = Network(); n.add_host('probe')"
     command = [*get_sandbox_prefix(), sys.executable, "-c", f"{probe}; n.heal_partitions()"]
     if subprocess.run(["env", *command], capture_output=True).returncode != 0:
-        pytest.skip("needs unshare, nsenter, ip, nft and permission to create namespaces")
+        pytest.skip("needs setpriv, unshare, nsenter, ip, nft and permission to create namespaces")
     result = subprocess.run(
         [
             *(sys.executable, "-m", "refbank.testing.faults", "campaign", tmp_path),

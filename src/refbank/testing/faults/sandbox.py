@@ -35,7 +35,8 @@ def get_sandbox_prefix() -> list[str]:
     user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
     options = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
     # The shell stays as process 1, which has to reap orphans.
-    return ["unshare", *user_options, *options, "sh", "-c", '"$@"; exit $?', "sh"]
+    command = ["unshare", *user_options, *options, "sh", "-c", '"$@"; exit $?', "sh"]
+    return ["setpriv", "--pdeathsig", "KILL", *command]  # so that it cannot outlive its caller
 
 
 class Network:

@@ -44,10 +44,10 @@ class PolicyClient(Client):
         return removed_ids if self.rechecks else removed_ids[:0]
 
 
-def create_patches(workload, round_count, station_count, batch_size):
+def create_patches(workload, round_count, station_count, batch_size, seed=0):
     """Return the patches as (round, station, patch, dimension), and held-out patches."""
     if workload in PROFILES:
-        mixture = Mixture(workload, 0)
+        mixture = Mixture(workload, seed)
         batches = [
             [mixture.sample_patches(batch_size, station, hour) for station in range(station_count)]
             for hour in range(round_count)
@@ -58,7 +58,7 @@ def create_patches(workload, round_count, station_count, batch_size):
     images = np.load(workload, mmap_mode="r")
     count = round_count * station_count * batch_size
     image_count = -(-(count + HELD_OUT_COUNT) // images.shape[1]) + 1
-    order = np.random.default_rng(0).permutation(len(images))[:image_count]
+    order = np.random.default_rng(seed).permutation(len(images))[:image_count]
     rows = images[order].reshape(-1, images.shape[2]).astype(np.float32)
     return rows[:count].reshape(round_count, station_count, batch_size, -1), rows[-HELD_OUT_COUNT:]
 
@@ -123,7 +123,7 @@ class Fleet:
 
 def measure_workload(client, part_type, workload, options):
     patches, held_out = create_patches(
-        workload, options.round_count, options.station_count, options.batch_size
+        workload, options.round_count, options.station_count, options.batch_size, options.seed
     )
     dimension, capacity = patches.shape[-1], options.capacity
     client.create_part_type(part_type, dimension=dimension, capacity=capacity)
@@ -181,6 +181,7 @@ def main():
     parser.add_argument("--round-count", type=int, default=60)
     parser.add_argument("--station-count", type=int, default=8)
     parser.add_argument("--batch-size", type=int, default=250)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--threshold-scale", type=float, default=1.0)
     parser.add_argument("--no-recheck", action="store_true")
     options = parser.parse_args()

@@ -2,14 +2,14 @@
 
     PYTHONPATH=benchmarks python experiments/station_filter.py WORKLOAD POLICY ...
 
-A policy is SCALE[,SHARE[,SECOND]]. Stations send, farthest first, the patches beyond the
-separation s. They continue down to SCALE * s, until SHARE of their new patches is sent (default:
-no limit). With SECOND, they also send each patch whose second nearest row is beyond SECOND * s, if
-its nearest row is an endpoint of a pair within 1.1 * s. See journal/station-filter.md.
+A policy is a JSON object with fields of `Policy`; '{}' sends no witnesses. The product's is like
+'{"max_risk": 1.25, "slope": 0.6, "safe_gap": 1.1, "witness_ratio": 2, "adapts": true}'.
+See journal/station-filter.md.
 """
 
 import json
 import sys
+from dataclasses import dataclass
 
 import numpy as np
 from station_coverage import compute_distances, create_patches, reduce_greedily
@@ -22,65 +22,80 @@ CAPACITY, ROUND_COUNT, STATION_COUNT, BATCH_SIZE = 4000, 60, 8, 250
 
 def compute_greedy_radii(patches):
     """Return the pooled greedy radius of each round, interpolated between six of them."""
-    rounds, radii = [2, 4, 8, 16, 32, ROUND_COUNT - 1], []
+    rounds, radii = [2, 3, 4, 6, 8, 12, 16, 32, ROUND_COUNT - 1], []
     for index in rounds:
         pooled = patches[: index + 1].reshape(-1, patches.shape[-1])
         radii.append(compute_distances(reduce_greedily(pooled, CAPACITY), pooled).max())
     return np.interp(np.log(np.arange(ROUND_COUNT) + 1), np.log(np.add(rounds, 1)), radii)
 
 
+@dataclass
+class Policy:
+    """Distances are multiples of the separation; d1 and d2 are those to the two nearest rows."""
+
+    scale: float = 1.0  # the filter threshold
+    max_risk: float = np.inf  # a patch with a larger min(d2, 1 + slope * d1) is a witness
+    slope: float = 1e6
+    adapts: bool = False  # lower max_risk by the share of the new patches that is required
+    safe_gap: float = np.inf  # no witness has a larger d2 - d1
+    max_row_gap: float = np.inf  # no witness's row is farther from all other rows
+    witness_ratio: int = 10**6  # witnesses for each required patch, riskiest first
+
+
 class Simulation:
-    def __init__(self, patches, scale, share=np.inf, second=None):
-        self.patches = patches.reshape(-1, patches.shape[-1])
-        self.scale, self.share, self.second = scale, share, second
+    def __init__(self, patches, policy):
+        self.patches, self.policy = patches.reshape(-1, patches.shape[-1]), policy
         self.stations = np.arange(len(self.patches)) // BATCH_SIZE % STATION_COUNT
-        self.distances = np.full(len(self.patches), np.inf)
-        self.nearest_ids = np.full(len(self.patches), -1)
+        self.distances = np.full((2, len(self.patches)), np.inf)
+        self.nearest_ids = np.full((2, len(self.patches)), -1)
         self.is_sent = np.zeros(len(self.patches), bool)
         self.sent = np.empty(0, np.int64)
         self.state, self.indexes, self.threshold = CoverageState.create_empty(), [], 0.0
 
+    def search_bank(self, rows, excluded_ids=None):
+        return search_indexes(self.indexes, self.patches[rows], excluded_row_ids=excluded_ids)
+
     def update_distances(self, count):
         """Rescore the patches that a station would, and return the exact radius."""
-        is_stale = ~np.isin(self.nearest_ids[:count], self.state.get_member_ids())
-        rows = np.flatnonzero(is_stale | (self.distances[:count] > self.scale * self.threshold))
-        if len(rows):
-            found = search_indexes(self.indexes, self.patches[rows])
-            self.distances[rows], self.nearest_ids[rows] = found
-        return self.distances[:count].max()
+        distances, ids = self.distances[:, :count], self.nearest_ids[:, :count]
+        is_stale = ~np.isin(ids, self.state.get_member_ids()).all(axis=0)
+        rows = np.flatnonzero(is_stale | (distances[0] > self.policy.scale * self.threshold))
+        distances[0, rows], ids[0, rows] = self.search_bank(rows)
+        distances[1, rows], ids[1, rows] = self.search_bank(rows, ids[0, rows])
+        return distances[0].max()
 
-    def find_exposed(self, count):
-        """Return the patches that one likely eviction would leave far from the bank."""
-        ids = self.state.get_member_ids()
-        gaps = search_indexes(self.indexes, self.patches[self.sent[ids]], excluded_row_ids=ids)[0]
-        is_at_risk = np.isin(self.nearest_ids[:count], ids[gaps < 1.1 * self.threshold])
-        rows = np.flatnonzero(is_at_risk & ~self.is_sent[:count])
-        rows = rows[self.distances[rows] > (self.second - 1.1) * self.threshold]
-        excluded = self.nearest_ids[rows]
-        seconds = search_indexes(self.indexes, self.patches[rows], excluded_row_ids=excluded)[0]
-        return rows[seconds > self.second * self.threshold]
+    def estimate_risks(self, count):
+        if not self.threshold:
+            return np.zeros(count)
+        policy, ids, gaps = self.policy, self.state.get_member_ids(), np.zeros(len(self.sent))
+        gaps[ids] = self.search_bank(self.sent[ids], ids)[0] / self.threshold
+        first, second = self.distances[:, :count] / self.threshold
+        is_eligible = (first > 0.2) & (second - first < policy.safe_gap)
+        is_eligible &= (gaps[self.nearest_ids[0, :count]] < policy.max_row_gap) | (first > 1)
+        return np.minimum(second, 1 + policy.slope * first) * is_eligible
 
     def run_round(self, count):
         self.update_distances(count)
-        is_candidate = ~self.is_sent[:count] & (
-            self.distances[:count] > self.scale * self.threshold
-        )
-        selected = [self.find_exposed(count)] if self.second and self.threshold else []
+        policy, risks, selected = self.policy, self.estimate_risks(count), []
+        threshold = policy.scale * self.threshold
         for station in range(STATION_COUNT):
-            rows = np.flatnonzero(is_candidate & (self.stations[:count] == station))
+            withheld = np.flatnonzero(~self.is_sent[:count] & (self.stations[:count] == station))
+            rows = withheld[self.distances[0, withheld] > threshold]
             result = extend_greedy(
-                self.patches[rows], self.distances[rows], len(rows), self.scale * self.threshold
+                self.patches[rows], self.distances[0, rows], len(rows), threshold
             )
-            is_required = result.selection_distances > self.threshold
-            is_allowed = np.arange(len(is_required)) < self.share * BATCH_SIZE
-            selected.append(rows[result.selected_indices[is_required | is_allowed]])
+            required = rows[result.selected_indices]
+            max_risk = policy.max_risk - policy.adapts * min(len(required) / BATCH_SIZE, 1)
+            exposed = np.setdiff1d(withheld[risks[withheld] > max_risk], required)
+            order = np.argsort(-risks[exposed])[: policy.witness_ratio * len(required)]
+            selected += [required, exposed[order]]
         new = np.unique(np.concatenate(selected))
         self.is_sent[new], self.sent = True, np.concatenate([self.sent, new])
         if len(new):
             source = ArraySource(self.patches[self.sent])
             found = search_indexes(self.indexes, self.patches[new])
             result = repair_bank(
-                self.state, self.indexes, source, *found, None, capacity=CAPACITY, epsilon=0.01
+                self.state, self.indexes, source, *found, None, capacity=CAPACITY, epsilon=0.002
             )
             self.state, ids = result.state, result.state.get_member_ids()
             self.indexes = [ExactIndex.build(self.patches[self.sent[ids]], row_ids=ids)]
@@ -93,7 +108,7 @@ def main():
     patches, _ = create_patches(workload, ROUND_COUNT, STATION_COUNT, BATCH_SIZE)
     greedy_radii, round_size = compute_greedy_radii(patches), STATION_COUNT * BATCH_SIZE
     for policy in policies:
-        simulation = Simulation(patches, *map(float, policy.split(",")))
+        simulation = Simulation(patches, Policy(**json.loads(policy)))
         rounds = [simulation.run_round((index + 1) * round_size) for index in range(ROUND_COUNT)]
         counts, radii = np.transpose(rounds)
         ratios = (radii / greedy_radii)[2:]

@@ -95,7 +95,7 @@ def measure_fairness(cluster, client, config, scenario, flood_seconds):
         scenario,
         name_prefix="flood",
         fill_contribution_count=CONTRIBUTION_COUNT,
-        fill_row_count=UPLOAD_BUDGET_ROW_COUNT,
+        fill_row_count=min(UPLOAD_BUDGET_ROW_COUNT, scenario.capacity // 100),
     )
     fields = {k: v for k, v in msgspec.structs.asdict(flood).items() if v is not None}
     path = cluster.directory.path / "flood.toml"

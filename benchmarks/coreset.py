@@ -37,30 +37,6 @@ SECTIONS = {
         (50_000, 210),
         (FULL_CAPACITY, 8400),
     ),
-    "cost": (
-        sections.measure_cost,
-        list(PROFILES),
-        (50_000, 100, [100]),
-        (FULL_CAPACITY, 4000, [4000]),
-    ),
-    "large-contributions": (
-        sections.measure_cost,
-        ["clustered"],
-        (50_000, 100, [100, 1000]),
-        (FULL_CAPACITY, 4000, [4000, 40_000]),
-    ),
-    "short-history": (
-        sections.measure_cost,
-        ["clustered", "overlapping"],
-        (10_000, 20, [100]),
-        (200_000, 400, [4000]),
-    ),
-    "long-history": (
-        sections.measure_cost,
-        ["clustered", "overlapping"],
-        (10_000, 200, [100]),
-        (200_000, 4000, [4000]),
-    ),
 }
 # These run one process per workload. The others run one workload at a time on all cores.
 CONCURRENT_SECTIONS = {"tree", "depth", "versions", "variants"}

@@ -1,11 +1,8 @@
 """The measurements of benchmarks/coreset.py. Each function yields the rows of one table."""
 
-import threading
 import time
-from contextlib import contextmanager
 
 import numpy as np
-import psutil
 from threadpoolctl import threadpool_limits
 
 from benchmarks.coreset_workloads import CertifiedBank, create_workload, measure_bank
@@ -121,48 +118,6 @@ def measure_variants(name, thread_count, capacity, leaf_size):
         yield {"versions": key[0], "variant": key[1], **ratios[key], **costs[key]}
 
 
-@contextmanager
-def record_cost(row):
-    """Add the block's wall time, CPU time and peak growth of resident memory to `row`."""
-    process, finished = psutil.Process(), threading.Event()
-    resident_sizes = [process.memory_info().rss]
-
-    def sample_memory():
-        while not finished.wait(0.02):
-            resident_sizes.append(process.memory_info().rss)
-
-    sampler = threading.Thread(target=sample_memory, daemon=True)
-    sampler.start()
-    wall_time, cpu_time = time.perf_counter(), time.process_time()
-    yield
-    row.update(seconds=time.perf_counter() - wall_time, cpu_seconds=time.process_time() - cpu_time)
-    finished.set()
-    sampler.join()
-    row["added_memory_gb"] = (max(resident_sizes) - resident_sizes[0]) / 1e9
-
-
-def measure_cost(name, thread_count, capacity, history_leaf_size, new_leaf_sizes):
-    """A first build from 720 contributions, then versions of 24 contributions each."""
-    history_count = LEAF_COUNT * history_leaf_size
-    new_leaf_count = -(-LEAVES_PER_VERSION * sum(new_leaf_sizes) // history_leaf_size)
-    vectors = create_workload(name, LEAF_COUNT + new_leaf_count, history_leaf_size).vectors
-    bank = CertifiedBank(vectors, capacity, thread_count)
-    steps = [(history_count, history_leaf_size)]
-    steps += [(LEAVES_PER_VERSION * size, size) for size in new_leaf_sizes]
-    for new_count, leaf_size in steps:
-        bank.rebuild_index()
-        row = {"history_rows": bank.state.vector_count, "new_rows": new_count}
-        with record_cost(row):
-            distances, nearest_ids = bank.score_new_vectors(bank.state.vector_count + new_count)
-            proposal = bank.propose_vectors(distances, leaf_size)
-            result = bank.repair_proposal(distances, nearest_ids, proposal)
-        yield row | {
-            "rounds": result.round_count,
-            "rescored_rows": result.rescored_count,
-            "added_rows": int((result.state.get_member_ids() >= row["history_rows"]).sum()),
-        }
-
-
 def select_naively(row_count, count, compute_squared_distances):
     distances, order = np.full(row_count, np.inf, np.float32), [0]
     while len(order) < count:
@@ -183,14 +138,14 @@ def measure_greedy(name, thread_count, row_count, naive_step_count):
     def multiply_by_center(center):  # faster, but inexact for data far from the origin
         return norms - 2 * (vectors @ vectors[center]) + norms[center]
 
-    count, cost = row_count // 10, {}
+    count = row_count // 10
     with threadpool_limits(1):
-        with record_cost(cost):
-            order = select_greedy(vectors, count)
-        row = {"cpu_seconds": cost["cpu_seconds"]}
+        started_at = time.process_time()
+        order = select_greedy(vectors, count)
+        row = {"cpu_seconds": time.process_time() - started_at}
         for form, function in {"difference": subtract_center, "blas": multiply_by_center}.items():
-            with record_cost(cost):
-                naive_order = select_naively(row_count, naive_step_count, function)
-            naive_seconds = cost["cpu_seconds"] * count / naive_step_count
+            started_at = time.process_time()
+            naive_order = select_naively(row_count, naive_step_count, function)
+            naive_seconds = (time.process_time() - started_at) * count / naive_step_count
             row[f"speedup_over_{form}_loop"] = naive_seconds / row["cpu_seconds"]
     yield row | {"rows_in_common": np.isin(naive_order, order[:naive_step_count]).mean()}

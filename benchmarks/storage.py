@@ -147,7 +147,7 @@ def measure_versions(
 @application.command("growth")
 def measure_growth(
     profile: str = "clustered",
-    capacity: int = 1_000_000,
+    capacity: int = 500_000,
     history_factors: str = "1,10",
     row_count: int = 4000,
     thread_count: int = 8,
@@ -171,8 +171,10 @@ def measure_growth(
 
     print("history new_rows seconds cpu_seconds peak_GiB added checkpoint_MB manifest_kB")
     for factor in map(float, history_factors.split(",")):
-        while not publisher.head or publisher.head.vector_count < int(1.44 * capacity * factor):
-            publisher.publish_version([create_contribution(capacity * 6 // 100) for _ in range(24)])
+        history_count = publisher.head.vector_count if publisher.head else 0
+        for remaining_count in range(round(1.44 * capacity * factor) - history_count, 24, -720_000):
+            size = min(remaining_count, 720_000) // 24
+            publisher.publish_version([create_contribution(size) for _ in range(24)])
         for count, size in [(1, row_count), *[(24, row_count)] * 3, (24, 10 * row_count)]:
             base, contributions = publisher.head, [create_contribution(size) for _ in range(count)]
             Path("/proc/self/clear_refs").write_text("5")  # resets VmHWM

@@ -1,0 +1,68 @@
+"""Runs every merge benchmark: quality, freshness, fairness, growth and the stations' filter.
+
+    python benchmarks/merging.py --size reduced|full [--features FILE.npy]
+
+docs/guarantee.md, docs/storage.md and docs/station.md show the results at full size.
+"""
+
+import argparse
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from refbank.testing.mixture import PROFILES
+
+
+def list_commands(size, features, output_directory):
+    def select_for_size(reduced, full):
+        return (reduced if size == "reduced" else full).split()
+
+    coreset = ["-m", "benchmarks.coreset", "--size", size]
+    coreset += ["--features", features] if features else []
+    coreset += ["--output-directory", output_directory] if output_directory else []
+    cluster = ["benchmarks/cluster_merging.py", "--skip-greedy"]
+    cluster += select_for_size("--capacity 50000", "")
+    growth = ["benchmarks/storage.py", "growth"]
+    return [
+        coreset,
+        [*cluster, *select_for_size("--flood-seconds 30", "")],
+        *(
+            [*cluster, "--profile", profile, "--flood-seconds", "0"]
+            for profile in PROFILES
+            if profile != "clustered"
+        ),
+        [*growth, *select_for_size("--capacity 20000 --row-count 100", "")],
+        [
+            *growth,
+            *("--profile", "gaussian", "--history-factors", "10,100,1000,4200"),
+            *select_for_size("--capacity 500 --row-count 100", "--capacity 50000"),
+        ],
+        [
+            "benchmarks/station_coverage.py",
+            *PROFILES,
+            *([features] if features else []),
+            *select_for_size("--round-count 15", ""),
+        ],
+    ]
+
+
+def resolve_path(path):
+    return str(Path(path).resolve())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--size", choices=["reduced", "full"], default="reduced")
+    parser.add_argument("--features", type=resolve_path, help=".npy file (image, patch, feature)")
+    parser.add_argument("--output-directory", type=resolve_path, help="for the radius plots")
+    options, failure_count = parser.parse_args(), 0
+    for command in list_commands(options.size, options.features, options.output_directory):
+        print(f"\n# python {shlex.join(command)}", flush=True)
+        process = subprocess.run([sys.executable, *command], cwd=Path(__file__).parents[1])
+        failure_count += process.returncode != 0
+    sys.exit(f"{failure_count} benchmarks failed" if failure_count else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -5,6 +5,10 @@ so while some row of a highest-priority subset still outranks the best row outsi
 the next selections lie in the subset and depend on it alone. The subset is solved recursively,
 and the remaining rows are then updated by one search against all of its selections. The output
 equals that of the one-row-at-a-time loop bit for bit.
+
+Late in a long selection, most rows of a subset are farther from all its other rows than the
+subset's largest distance. Such an isolated row neither lowers a distance in the subset nor has its
+own lowered, so one self-search replaces the recursion for it.
 """
 
 from __future__ import annotations
@@ -24,7 +28,8 @@ from refbank.vectors import Distances, Vectors, convert_to_rows
 Indices = NDArray[np.int64]
 
 DIRECT_ROW_COUNT = 512  # subsets up to this size run the plain loop
-SUBSET_DIVISOR = 8
+SUBSET_DIVISOR = 4
+MAX_DEPENDENT_FRACTION = 0.4  # a self-search does not pay if more rows are not isolated
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 512, 16384
 
 
@@ -107,6 +112,7 @@ class _Selection:
         self._vectors, self._distances, self._thread_count = vectors, distances, thread_count
         self._order = np.empty(count, np.int64)
         self.selected_count = 0
+        self._self_search_limit = SUBSET_DIVISOR * DIRECT_ROW_COUNT  # adapts to the data
         self.is_selected = np.zeros(len(vectors), np.bool_)
         self.covering_indices = np.full(len(vectors), -1, np.int64)
 
@@ -136,7 +142,7 @@ class _Selection:
                 subset_size = max(DIRECT_ROW_COUNT, len(active) // SUBSET_DIVISOR)
                 in_subset = find_largest(distances, subset_size)
                 best_outside = int(np.argmax(np.where(in_subset, -1.0, distances)))
-                self.select_above(
+                self._select_subset(
                     active[in_subset], float(distances[best_outside]), int(active[best_outside])
                 )
             if not updates_all_rows:
@@ -145,6 +151,44 @@ class _Selection:
                 rows = active
             rows = rows[~self.is_selected[rows]]
             self._update_distances(rows, self._order[start : self.selected_count])
+
+    def _select_subset(self, rows: Indices, floor: float, floor_index: int) -> None:
+        """Like `select_above`, for `rows` that all outrank the priority (floor, floor_index)."""
+        start = self.selected_count
+        if (
+            not DIRECT_ROW_COUNT
+            < len(rows)
+            <= min(self._self_search_limit, len(self._order) - start)
+        ):
+            self.select_above(rows, floor, floor_index)
+            return
+        is_isolated = self._find_isolated(rows)
+        self.select_above(rows[~is_isolated], floor, floor_index)
+        selected = np.append(self._order[start : self.selected_count], rows[is_isolated])
+        self.is_selected[selected], self.selected_count = True, start + len(selected)
+        order = np.lexsort((selected, -self._distances[selected]))
+        self._order[start : self.selected_count] = selected[order]
+        # The fraction of dependent rows is about proportional to the size of the subset.
+        ratio = max((1 - is_isolated.mean()) / MAX_DEPENDENT_FRACTION, 1 / SUBSET_DIVISOR**2)
+        self._self_search_limit = int(len(rows) / ratio)
+
+    def _find_isolated(self, rows: Indices) -> NDArray[np.bool_]:
+        _, nearest = search_indexes(
+            [self._build_index(rows, len(rows))],
+            self._vectors.take(rows, axis=0),
+            upper_bounds=np.full(len(rows), self._distances[rows].max()),
+            excluded_row_ids=rows,
+            thread_count=min(self._thread_count, len(rows) // MIN_BATCH_SIZE + 1),
+        )
+        return nearest < 0
+
+    def _build_index(self, rows: Indices, query_count: int) -> ExactIndex:
+        return ExactIndex.build(
+            self._vectors.take(rows, axis=0),
+            row_ids=rows,
+            thread_count=self._thread_count,
+            expected_query_count=query_count,
+        )
 
     def _select_directly(self, rows: Indices, floor: float, floor_index: int) -> None:
         output = self._order[self.selected_count :]
@@ -159,16 +203,12 @@ class _Selection:
         )
         self.is_selected[output[:count]] = True
         self.selected_count += count
+        self._self_search_limit += count // SUBSET_DIVISOR
 
     def _update_distances(self, rows: Indices, centers: Indices) -> None:
         if len(rows) == 0:
             return
-        index = ExactIndex.build(
-            self._vectors.take(centers, axis=0),
-            row_ids=centers,
-            thread_count=self._thread_count,
-            expected_query_count=len(rows),
-        )
+        index = self._build_index(centers, len(rows))
 
         def update_batch(batch: Indices) -> None:
             bounds = self._distances[batch]

@@ -53,6 +53,7 @@ def measure_increment(cluster, client, scenario):
     directories = [cluster.get_data_directory(index) for index in range(cluster.node_count)]
     previous_sizes = [list_file_sizes(directory) for directory in directories]
     previous_ids, cpu_seconds = client.export_vector_ids(name), measure_cpu_seconds(client)
+    previous_bases = {shard.base for shard in client.get_manifest(name).shards}
 
     def publish_upload(index):
         receipt = client.submit_contribution(
@@ -72,10 +73,12 @@ def measure_increment(cluster, client, scenario):
         for directory, previous in zip(directories, previous_sizes, strict=True)
     ) - sum(vectors.nbytes for vectors in uploads)
     changed_count = len(np.setxor1d(previous_ids, client.export_vector_ids(name, version)))
+    new_bases = {shard.base for shard in client.get_manifest(name).shards} - previous_bases
     print(
         f"version {version}: {seconds:.1f} s, {cpu_seconds:.0f} core-seconds; {changed_count} rows "
         f"added or removed; {written_bytes / 1e6:.1f} MB on a replica besides the contributions, "
         f"{written_bytes / max(changed_count * 4 * workload.dimension, 1):.2f} x the changed rows"
+        f"; {len(new_bases)} shards compacted"
     )
 
 
@@ -129,7 +132,7 @@ def main():
     )
     add_bank_options(parser)
     parser.add_argument("--skip-greedy", action="store_true", help="omit the radius comparison")
-    parser.add_argument("--increment-count", type=int, default=3)
+    parser.add_argument("--increment-count", type=int, default=6)
     parser.add_argument("--flood-seconds", type=float, default=420, help="0: omit the flood")
     options = parser.parse_args()
     scenario = create_scenario(

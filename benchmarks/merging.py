@@ -26,7 +26,7 @@ def list_commands(size, features, output_directory):
     growth = ["benchmarks/storage.py", "growth"]
     return [
         coreset,
-        [*cluster, *select_for_size("--flood-seconds 30", "")],
+        [*cluster, *select_for_size("--flood-seconds 30", "--increment-count 20")],
         *(
             [*cluster, "--profile", profile, "--flood-seconds", "0"]
             for profile in PROFILES

@@ -88,15 +88,25 @@ class Connection:
         return self._group_urls[part_type]
 
     async def request_once(
-        self, method: str, path: str, *, preferred_urls: Collection[str] = (), **options: Any
+        self,
+        method: str,
+        path: str,
+        *,
+        preferred_urls: Collection[str] = (),
+        first_url: str | None = None,
+        **options: Any,
     ) -> tuple[Mapping[str, str], bytes]:
-        """Try the endpoints, `preferred_urls` first; return the first answer's headers and body."""
+        """Return the first answer's headers and body.
+
+        Only `preferred_urls` are tried while one is reachable. `first_url` only changes the order.
+        """
         preferred = [url for url in self.endpoints if url in preferred_urls]
         silence_seconds = _UPLOAD_SILENCE_SECONDS if "chunks" in options else _SILENCE_SECONDS
 
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_unreachable, preferred))
-            return self.health.sort_urls(preferred if is_reachable else self.endpoints)
+            urls = self.health.sort_urls(preferred if is_reachable else self.endpoints)
+            return sorted(urls, key=lambda url: url != first_url)
 
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
             async with self.transport.open_response(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import random
 import time
 
 import msgspec
@@ -13,7 +14,7 @@ from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, forma
 from refbank.client.failover import retry_until_timeout
 from refbank.client.fan_out import PATCHES_PER_PART, FanOut
 from refbank.concurrency import cancel_tasks
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
 from refbank.protocol.scores import ScoreQuery, ScoreResult
@@ -22,6 +23,7 @@ from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
+_ROUTE_URL_CHANGE_PROBABILITY = 0.1  # a partitioned endpoint can give a usable but stale route
 _REQUEST_BYTES = 8 * 2**20
 _OVERLOAD_SECONDS_PER_PART = 0.5
 _MAX_RETRY_TOKENS = 20.0
@@ -33,6 +35,7 @@ class Scorer:
         self._connection, self._part_type = connection, part_type
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
         self._route: Route | None = None
+        self._route_url: str | None = None  # reused until a failure, to save TLS handshakes
         self._refresh_task: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
         self._retry_tokens = _MAX_RETRY_TOKENS
@@ -62,7 +65,14 @@ class Scorer:
 
     async def _refresh_route(self) -> None:
         self._refreshed_at = time.monotonic()
-        _, body = await self._connection.request_once("GET", format_path(self._part_type, "route"))
+        connection, path = self._connection, format_path(self._part_type, "route")
+        if (
+            self._route_url is None
+            or connection.health.is_unreachable(self._route_url)
+            or random.random() < _ROUTE_URL_CHANGE_PROBABILITY
+        ):
+            self._route_url = connection.health.sort_urls(connection.endpoints)[0]
+        _, body = await connection.request_once("GET", path, first_url=self._route_url)
         self._route = msgspec.json.decode(body, type=Route)
 
     async def _refresh_route_quietly(self) -> None:
@@ -81,6 +91,8 @@ class Scorer:
         try:
             return await self._fan_out.score_patches(patches, query, excluded_ids)
         except UnavailableError as error:
+            if not isinstance(error, OverloadedError):
+                self._route_url = None
             # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
             # versions that the replicas no longer hold.
             is_old = query.version is not None and type(error) is UnavailableError

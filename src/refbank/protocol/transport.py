@@ -5,11 +5,8 @@ from __future__ import annotations
 import asyncio
 import socket
 import ssl
-import time
-from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -21,13 +18,13 @@ from aiohttp.http import StreamWriter
 from refbank import errors
 from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
 from refbank.protocol.messages import ErrorResponse
+from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
 
 T = TypeVar("T")
 Chunks = Sequence[bytes | memoryview]
 Query = Mapping[str, str | int | float | None]
 
 CONNECT_TIMEOUT_SECONDS = 3.0
-_IDLE_SECONDS = 60.0
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 10}
 _ERROR_TYPES = {
     error_type.code: error_type
@@ -110,17 +107,6 @@ def _translate_connection_errors(url: str) -> Iterator[None]:
         raise NodeUnreachableError(f"{url} did not answer: {cause}") from error
 
 
-@dataclass
-class _PooledStream:
-    frames: FrameStream
-    upgrade: aiohttp.ClientResponse  # owns the connection
-    used_at: float = 0.0
-
-    def close(self) -> None:
-        self.frames.transport.abort()
-        self.upgrade.close()
-
-
 class Transport:
     """A connection pool. Use it from one event loop, and `close` it there."""
 
@@ -130,7 +116,7 @@ class Transport:
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
         self._session: aiohttp.ClientSession | None = None
-        self._idle_streams: defaultdict[str, deque[_PooledStream]] = defaultdict(deque)
+        self._stream_pools: dict[str, StreamPool] = {}
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
@@ -139,7 +125,7 @@ class Transport:
                     socket_factory=create_keepalive_socket,
                     limit=0,
                     ssl=self._ssl,
-                    keepalive_timeout=_IDLE_SECONDS,
+                    keepalive_timeout=IDLE_SECONDS,
                 ),
                 headers=self._headers,
                 cookie_jar=aiohttp.DummyCookieJar(),
@@ -194,14 +180,7 @@ class Transport:
         body = await self.request_bytes(url, method, path, **options)
         return msgspec.json.decode(body, type=response_type)
 
-    async def _take_stream(self, url: str, path: str) -> _PooledStream:
-        idle = self._idle_streams[url + path]
-        while idle and time.monotonic() - idle[0].used_at > _IDLE_SECONDS:
-            idle.popleft().close()
-        while idle:
-            if not (stream := idle.pop()).frames.transport.is_closing():
-                return stream
-            stream.close()
+    async def _open_stream(self, url: str, path: str) -> PooledStream:
         response = await self._get_session().get(
             url + path,
             headers={"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL},
@@ -215,27 +194,18 @@ class Transport:
         except BaseException:
             response.close()
             raise
-        return _PooledStream(FrameStream(response.connection.transport), response)
+        return PooledStream(FrameStream(response.connection.transport), response)
 
     async def exchange_frames(self, url: str, path: str, header: bytes, body: Chunks) -> Frame:
         """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
+        if (pool := self._stream_pools.get(url + path)) is None:
+            pool = self._stream_pools[url + path] = StreamPool(lambda: self._open_stream(url, path))
         with _translate_connection_errors(url):
-            stream = await self._take_stream(url, path)
-            try:
-                stream.frames.write_frame(header, body)
-                if (reply := await stream.frames.read_frame()) is None:
-                    raise ConnectionError("the reply's header is too long")
-            except BaseException:
-                stream.close()
-                raise
-        stream.used_at = time.monotonic()
-        self._idle_streams[url + path].append(stream)
-        return reply
+            return await pool.exchange_frames(header, body)
 
     async def close(self) -> None:
-        for streams in self._idle_streams.values():
-            while streams:
-                streams.pop().close()
+        while self._stream_pools:
+            await self._stream_pools.popitem()[1].close()
         if self._session is not None:
             await self._session.close()
             self._session = None

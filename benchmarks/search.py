@@ -5,10 +5,14 @@ OPENBLAS_CORETYPE is for AVX-512 CPUs that the OpenBLAS in Faiss does not recogn
 """
 
 import argparse
+import os
 import secrets
+import tempfile
+from pathlib import Path
 
 import faiss
 import numpy as np
+from search_banks import INPUT_RATIOS, load_shards, merge_versions
 from search_roofline import measure_roofline
 from search_workloads import (
     check_answers,
@@ -21,9 +25,12 @@ from search_workloads import (
 from threadpoolctl import threadpool_limits
 
 from refbank.search import ExactIndex, compile_kernels, compute_distances
+from refbank.search.workspace import collect_counters
 from refbank.testing.mixture import PROFILES
 
+KINDS = ("raw", "merged")
 VERDICT_TOP_COUNT = 5
+TILE_PART_FACTOR = 3  # Real parts differ in cost by 10 times, so more of them are timed.
 PANORAMA_SETTINGS = ((1024, 8), (2048, 16))  # (lists, levels)
 # Faiss searches each patch on its own, and can take minutes per part, so a sample is timed.
 PANORAMA_PATCH_STRIDE = 40
@@ -49,13 +56,36 @@ def time_panorama(rows, parts, results, list_count, level_count):
     return duration * len(parts[0]) / len(patches)
 
 
-def measure_workload(name, options):
-    rows, parts = create_workload(
-        name, options.row_count, options.part_count, options.seed, options.features_directory
+def create_bank(name, kind, options):
+    """Return (indexes, their ascending row IDs, their rows, parts, the cells on the build)."""
+    part_count = options.part_count * (TILE_PART_FACTOR if name == "tile" else 1)
+    row_count = round(options.row_count * (INPUT_RATIOS[-1] if kind == "merged" else 1))
+    vectors, parts = create_workload(
+        name, row_count, part_count, options.seed, options.features_directory
     )
-    index, build_duration = measure_call(ExactIndex.build, rows)
-    memory_ratio = sum(array.nbytes for array in index.get_arrays().values()) / rows.nbytes
-    results, _ = time_parts([index], parts)
+    if kind == "raw":
+        index, duration = measure_call(ExactIndex.build, vectors)
+        ratio = sum(array.nbytes for array in index.get_arrays().values()) / vectors.nbytes
+        return (
+            [index],
+            np.arange(len(vectors)),
+            vectors,
+            parts,
+            f"{duration / 1000:.0f} | {ratio:.2f}x",
+        )
+    path = options.cache_directory / f"{name}-{len(vectors)}-{options.seed}.npy"
+    if not path.exists():
+        np.save(path, merge_versions(vectors, len(os.sched_getaffinity(0))))
+    versions = np.load(path)
+    return load_shards(vectors, versions), versions[-1], vectors[versions[-1]], parts, " | "
+
+
+def measure_workload(name, kind, options):
+    indexes, row_ids, rows, parts, build_cells = create_bank(name, kind, options)
+    time_parts(indexes, parts)  # Shards measure their clearances after about 20 parts.
+    results = [
+        (distances, row_ids.searchsorted(ids)) for distances, ids in time_parts(indexes, parts)[0]
+    ]
     flat_index, half_norms = faiss.IndexFlatL2(rows.shape[1]), compute_half_norms(rows)
     flat_index.add(rows)
     scans = {
@@ -69,37 +99,49 @@ def measure_workload(name, options):
         check_answers(rows, part, result, nearest)
         scan_durations[scan].append(duration)
         if number % 2:
-            runs.append(time_parts([index], parts)[1])
-            verdicts, durations = time_parts([index], parts, top_count=VERDICT_TOP_COUNT)
+            runs.append(time_parts(indexes, parts)[1])
+            verdicts, durations = time_parts(indexes, parts, top_count=VERDICT_TOP_COUNT)
             verdict_runs.append(durations.mean())
     for (top_distances, _), (distances, _) in zip(verdicts, results, strict=True):
         expected = np.sort(distances)[-VERDICT_TOP_COUNT:]
         np.testing.assert_array_equal(np.sort(top_distances)[:VERDICT_TOP_COUNT], expected)
-    index = flat_index = None
-    panorama = min(time_panorama(rows, parts, results, *pair) for pair in PANORAMA_SETTINGS)
+    collect_counters()
+    time_parts(indexes, parts)
+    work = {key: count / len(parts) for key, count in collect_counters().items()}
+    indexes = flat_index = None
 
     means = np.mean(runs, axis=1)
     duration, verdict = np.median(means), np.median(verdict_runs)
     scan = min(scans, key=lambda scan: np.median(scan_durations[scan]))
     flat, part_durations = np.median(scan_durations[scan]), np.median(runs, axis=0)
+    panorama_cell = ""
+    if kind == "raw":
+        panorama = min(time_panorama(rows, parts, results, *pair) for pair in PANORAMA_SETTINGS)
+        panorama_cell = f"{panorama:,.0f} ({panorama / duration:.0f}x)"
     print(
-        f"| {name} | {duration:.1f} ({means.min():.1f}-{means.max():.1f}) "
+        f"| {name}, {kind} | {duration:.1f} ({means.min():.1f}-{means.max():.1f}) "
         f"| {part_durations[::2].mean():.1f} / {part_durations[1::2].mean():.1f} "
         f"| {flat:,.0f} ({scan}) | {flat / duration:,.1f}x "
-        f"| {panorama:,.0f} | {panorama / duration:.0f}x "
+        f"| {panorama_cell} "
         f"| {verdict:.1f} ({duration / verdict:.1f}x) "
-        f"| {build_duration / 1000:.0f} | {memory_ratio:.2f}x |",
+        f"| {work['multiplications'] / 1e9:.2f} | {work['code_bytes'] / 1e6:.0f} "
+        f"| {build_cells} |",
         flush=True,
     )
 
 
 def run_benchmark():
+    temporary_directory = tempfile.TemporaryDirectory()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="*", help="default: all; tile needs its features")
     parser.add_argument("--row-count", type=int, default=2_000_000)
-    parser.add_argument("--part-count", type=int, default=12)
+    parser.add_argument("--part-count", type=int, default=16)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(2**31))
     parser.add_argument("--features-directory", help="holds tile_normal.npy, tile_defective.npy")
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument(
+        "--cache-directory", type=Path, default=temporary_directory.name, help="keeps merged banks"
+    )
     options = parser.parse_args()
     threadpool_limits(1)
     compile_kernels()
@@ -108,11 +150,15 @@ def run_benchmark():
         f"seed {options.seed}; this core: {multiplication_rate / 1e9:.0f} G int8 multiply-adds/s, "
         f"{bandwidth / 1e9:.1f} GB/s\n"
         "| Workload | ms per part (range of runs) | Normal / defective | Flat scan, ms | Speedup "
-        "| Panorama, ms | Speedup | Verdict mode, ms | Build, s | Memory |\n" + "| --- " * 10 + "|"
+        "| Panorama, ms | Verdict mode, ms | G multiply-adds | MB of codes | Build, s | Memory |\n"
+        + "| --- " * 11
+        + "|"
     )
     default_names = [*PROFILES, *(["tile"] if options.features_directory else []), "unprunable"]
     for name in options.workloads or default_names:
-        measure_workload(name, options)
+        for kind in options.kinds:
+            if (name, kind) != ("unprunable", "merged"):  # Merging it takes hours.
+                measure_workload(name, kind, options)
 
 
 if __name__ == "__main__":

@@ -6,8 +6,6 @@ For the AVX2 path, set NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx,+avx2,+fma
 
 import argparse
 import secrets
-import tempfile
-from pathlib import Path
 
 import numpy as np
 from search_workloads import (
@@ -21,7 +19,6 @@ from search_workloads import (
 from threadpoolctl import threadpool_limits
 
 from refbank.banks.layout import train_router
-from refbank.coreset import select_greedy
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.search.compiler import INSTRUCTION_SET
 from refbank.search.workspace import collect_counters
@@ -65,23 +62,6 @@ def measure_shards(rows, parts, options):
     compare_layouts(
         rows, parts, {"one index": [ExactIndex.build(rows)], "4 shards": build_shards(rows)}
     )
-
-
-def measure_coreset(rows, parts, options):
-    """The bank is the farthest-first selection of 70% of the rows."""
-    measure_shards(rows[select_greedy(rows, len(rows) * 7 // 10)], parts, options)
-
-
-def measure_pages(rows, parts, options):
-    index = ExactIndex.build(rows)
-    with tempfile.TemporaryDirectory() as directory:
-        mapped = {}
-        for name, array in index.get_arrays().items():
-            np.save(Path(directory) / name, array)
-            mapped[name] = np.load(Path(directory) / f"{name}.npy", mmap_mode="r")
-        loaded, duration = measure_call(ExactIndex.from_arrays, mapped)
-        print(f"from_arrays: {duration:.1f} ms")
-        compare_layouts(rows, parts, {"anonymous memory": [index], "mapped files": [loaded]})
 
 
 def measure_updates(rows, parts, options):
@@ -154,8 +134,6 @@ def measure_requests(rows, parts, options):
 
 SCENARIOS = {
     "shards": measure_shards,
-    "coreset": measure_coreset,
-    "pages": measure_pages,
     "updates": measure_updates,
     "drift": measure_drift,
     "rows": measure_rows,

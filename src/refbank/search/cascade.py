@@ -285,7 +285,7 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
             is_deferred = (
                 round_index == NEAREST_ROUND
                 and partition.cells[cell_index].stage_count > 1
-                and not search.is_seed_only
+                and not (search.is_seed_only or search.sufficient_distance > 0)
                 and _has_members(later_words)
             )
             for word_index in range(word_count):

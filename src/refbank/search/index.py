@@ -125,11 +125,8 @@ class ExactIndex:
         if not parts or 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
             vectors, ids = collect_rows(segments, vectors, ids)
             return ExactIndex.build(vectors, row_ids=ids, thread_count=thread_count)
-        labels, fits = parts[0].partition.assign_rows(vectors, thread_count)
-        if fits.any():
-            parts[0] = parts[0].add_rows(vectors[fits], ids[fits], labels[fits], thread_count)
-        if not fits.all():
-            vectors, ids = vectors[~fits], ids[~fits]
+        parts[0], vectors, ids = parts[0].add_rows(vectors, ids, thread_count)
+        if len(ids):
             while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(ids):
                 vectors, ids = collect_rows(parts.pop().segments, vectors, ids)
             parts.append(Part.build(vectors, ids, thread_count))

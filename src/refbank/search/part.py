@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from refbank.search.centers import CenterCodes
 from refbank.search.layout import CELL, CHUNK, LEAF, LEAF_ROWS, PLANES, RESIDUAL, SEGMENT
-from refbank.search.partition import Indices, Partition
+from refbank.search.partition import Partition
 from refbank.search.planes import Planes
 from refbank.search.segment import Segment, encode_segment
 from refbank.search.structs import Struct, allocate_aligned
@@ -21,6 +21,7 @@ from refbank.vectors import VectorIds, Vectors
 
 # Each later segment or part is this many times smaller than its predecessor, or is merged with it.
 SIZE_RATIO = 4
+MAX_STRAY_ROWS = 4096
 _RECORD_DTYPES = {
     "cells": CELL.record_dtype,
     "chunks": CHUNK.record_dtype,
@@ -114,17 +115,28 @@ class Part:
         }
 
     def add_rows(
-        self, vectors: Vectors, row_ids: VectorIds, labels: Indices, thread_count: int
-    ) -> Part:
-        """Return the part with a new last segment, which absorbs smaller added segments."""
+        self, vectors: Vectors, row_ids: VectorIds, thread_count: int
+    ) -> tuple[Part, Vectors, VectorIds]:
+        """Return the part with the rows that fit its cells, and the rows that need other cells.
+
+        The new last segment absorbs smaller added segments, whose rows may be returned too.
+        """
+        labels, fits = self.partition.assign_rows(vectors, thread_count)
         segments = list(self.segments)
-        while len(segments) > 1 and segments[-1].live_count < SIZE_RATIO * len(row_ids):
+        while len(segments) > 1 and segments[-1].live_count < SIZE_RATIO * np.count_nonzero(fits):
             segment = segments.pop()
             labels = np.concatenate([segment.get_labels(segment.get_live_positions()), labels])
+            fits = np.concatenate([np.ones(segment.live_count, np.bool_), fits])
             vectors, row_ids = collect_rows([segment], vectors, row_ids)
-        clusters = np.zeros_like(labels)
-        added = encode_segment(self.partition, vectors, row_ids, labels, clusters, thread_count)
-        return replace(self, segments=(*segments, added))
+        # The widest cell accepts nearly any row. If it more than doubles, they are new clusters.
+        trained_count = segments[0].chunks["leaf_count"][0] * LEAF_ROWS
+        if np.count_nonzero(labels == 0) > max(trained_count, MAX_STRAY_ROWS):
+            fits &= labels != 0
+        if fits.any():
+            kept = slice(None) if fits.all() else fits
+            rows = vectors[kept], row_ids[kept], labels[kept], np.zeros_like(labels[kept])
+            segments.append(encode_segment(self.partition, *rows, thread_count))
+        return replace(self, segments=tuple(segments)), vectors[~fits], row_ids[~fits]
 
 
 def collect_rows(

@@ -61,10 +61,10 @@ MEASURE_TASK = StructType(
 
 @dataclass(frozen=True)
 class CellModel:
-    """A cell before encoding. `basis` has orthonormal columns; None is the identity basis."""
+    """A cell before encoding. `basis` is orthonormal, with zero columns only beyond full rank."""
 
     center: NDArray[np.float32]
-    basis: NDArray[np.float64] | None
+    basis: NDArray[np.float64] | None  # None for the identity basis
     typical_radius: float
     typical_residual: float
 

@@ -28,7 +28,7 @@ MIN_THREAD_QUERIES = 16
 MAX_INTERLEAVED_CELLS = 8
 MIN_VERDICT_QUERIES = 8
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
-HOME_QUERIES_PER_CELL = 8  # Fewer queries do not repay measuring the clearances.
+HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the clearances.
 # In typical radii. A smaller clearance settles few patches, and a larger one is slow to measure.
 MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.0
 

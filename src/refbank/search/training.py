@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 
 from refbank.search.clustering import REMAINDER_LABEL, find_cells
-from refbank.search.layout import HEAD_AXES, PANEL_AXES, compute_width
+from refbank.search.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
 from refbank.search.partition import CellModel, Indices, Partition
 from refbank.search.statistics import (
     PROBE_COUNT,
@@ -23,6 +23,7 @@ from refbank.vectors import Vectors
 MIN_TRAINED_ROWS = 1024  # Fewer rows are scanned in full.
 MAX_RANK = 256
 PLANE_BYTES_PER_ROW = 32
+MIN_SPARE_BYTES = 40  # Even beyond the budget, this is less than the identity basis takes.
 PROBE_NEIGHBOR = 8  # Queries are assumed to be as far from the bank as this neighbor in a sample.
 
 # The cost of refining one candidate, in units of scanning one code byte of one row. It is above
@@ -31,6 +32,10 @@ REFINEMENT_COST = 8000
 HEAD_PASS_FRACTION = 0.1  # The share of leaves that is assumed to pass the scan of the head axes.
 # Without a basis, boxes prune so little that this many times as many leaves are scanned.
 IDENTITY_COST_FACTOR = 3
+# A basis of full rank needs no residual codes. Its stages pay only if a lower rank passes less
+# than this fraction of the rows.
+MAX_FULL_RANK_FRACTION = 0.5
+MIN_ROWS_PER_FULL_AXIS = 64
 
 # Build costs, in units of comparing one query with one row in full.
 CLUSTERING_COST_PER_ROW = 6000
@@ -59,7 +64,7 @@ def train_partition(
             # Every query visits the remainder cell, but only its share finds candidates there.
             share = len(rows) / row_count
             if is_remainder[rows[0]]:
-                return _fit_cell(vectors, rows, query_count, REFINEMENT_COST * share**2, 0)
+                return _fit_cell(vectors, rows, query_count, REFINEMENT_COST * share, 0)
             reserved_bytes = PLANE_BYTES_PER_ROW if clusters[rows[0]] else 0
             return _fit_cell(vectors, rows, query_count * share, REFINEMENT_COST, reserved_bytes)
 
@@ -104,7 +109,8 @@ def _fit_cell(
     row_count, dimension = len(row_indices), vectors.shape[1]
     # Bytes per row: 30% of the float32 row, less ids, norms, boxes and residual codes.
     width = compute_width(dimension)
-    spare_bytes = 1.2 * width - 48 - width / 2 - reserved_bytes
+    residual_bytes = width / 2 + 12
+    spare_bytes = max(1.2 * width - 36 - residual_bytes - reserved_bytes, MIN_SPARE_BYTES)
     rank_cost = 1 + 2 * width / row_count
     rank_limit = min(spare_bytes / rank_cost, dimension - 1, MAX_RANK, row_count // 2)
     ranks = np.arange(PANEL_AXES, rank_limit + 1, PANEL_AXES, dtype=np.int64)
@@ -116,20 +122,35 @@ def _fit_cell(
     if not has_basis:
         return CellModel(center, None, unit, 0)
 
-    filtered_costs = HEAD_AXES + PANEL_AXES / 2 + HEAD_PASS_FRACTION * ranks
-    scan_costs = np.where(ranks < 2 * HEAD_AXES, ranks, filtered_costs) + (rank_cost - 1) * ranks
+    scan_costs = _estimate_scan_costs(ranks, rank_cost)
     for count in min(2, len(ranks)), len(ranks):
         axes = _find_principal_axes(offsets, min(ranks[count - 1] + 8, dimension))
         fractions = _estimate_candidate_fractions(offsets, axes, ranks[:count])
         costs = scan_costs[:count] + refinement_cost * fractions
         if costs.min() <= scan_costs[count:].min(initial=np.inf):
             break
-    if costs.min() >= IDENTITY_COST_FACTOR * dimension:
+    prefers_identity = costs.min() >= IDENTITY_COST_FACTOR * dimension
+    full_rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
+    if (
+        full_rank <= min(MAX_RANK, row_count // MIN_ROWS_PER_FULL_AXIS)
+        and (prefers_identity or full_rank * rank_cost <= spare_bytes + residual_bytes)
+        and fractions[-1] < MAX_FULL_RANK_FRACTION
+        and _estimate_scan_costs(np.array(full_rank), rank_cost) < costs.min()
+    ):
+        basis = np.linalg.eigh((offsets.T @ offsets).astype(np.float64))[1][:, ::-1]
+        return CellModel(center, np.pad(basis, [(0, 0), (0, full_rank - dimension)]), unit, unit)
+    if prefers_identity:
         return CellModel(center, None, unit, 0)
     axes = axes[:, : ranks[costs.argmin()]]
     residuals = compute_squared_norms(offsets) - compute_squared_norms(offsets @ axes)
     residual = np.sqrt(max(get_quantile(residuals, TYPICAL_QUANTILE), 1e-3))
     return CellModel(center, np.linalg.qr(axes.astype(np.float64))[0], unit, residual * unit)
+
+
+def _estimate_scan_costs(ranks: Indices, rank_cost: float) -> Matrix:
+    """Return the cost of scanning one row at each rank, including its share of the basis."""
+    staged_costs = HEAD_AXES + PANEL_AXES / 2 + HEAD_PASS_FRACTION * ranks
+    return np.where(ranks < 2 * HEAD_AXES, ranks, staged_costs) + (rank_cost - 1) * ranks
 
 
 def _estimate_candidate_fractions(offsets: Matrix, axes: Matrix, ranks: Indices) -> Matrix:

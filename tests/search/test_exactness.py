@@ -184,6 +184,21 @@ def test_home_cells_do_not_hide_rows_of_other_shards_or_updates(search_by_brute_
     assert collect_counters()["projections"] < 750
 
 
+@pytest.mark.parametrize("dimension", [70, 250])
+def test_basis_of_full_rank_is_exact(search_by_brute_force, monkeypatch, dimension):
+    monkeypatch.setattr(clustering, "MAX_PLANE_SURVIVAL", 0)
+    rng = np.random.default_rng(dimension)
+    deviations = np.arange(1, dimension + 1) ** -0.45
+    rows = (rng.standard_normal((17_000, dimension)) * deviations).astype(np.float32)
+    index, patches = ExactIndex.build(rows), create_patches(rng, rows, 60)
+    arrays = index.get_arrays()
+    assert len(arrays["bases"]) > 0
+    assert len(arrays["nibbles"]) == 0
+    expected = search_by_brute_force(rows, np.arange(len(rows)), patches)
+    for bounds in None, expected[0]:
+        assert_array_equal(search_indexes([index], patches, upper_bounds=bounds), expected)
+
+
 @pytest.mark.parametrize("dimension", [127, 4096])
 def test_extreme_codes_do_not_saturate(search_by_brute_force, dimension):
     rng = np.random.default_rng(0)

@@ -3,6 +3,7 @@
 import copy
 import gc
 import pickle
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import numba
@@ -13,7 +14,7 @@ from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
-from refbank.search import ExactIndex, compute_distance, compute_distances, search_indexes
+from refbank.search import ExactIndex, compute_distance, compute_distances, part, search_indexes
 from refbank.search.workspace import collect_counters
 from refbank.testing.mixture import PROFILES, Mixture
 
@@ -190,6 +191,28 @@ def test_bounds_leave_few_rows_to_verify(bank):
     counters = collect_counters()
     assert counters["leaf_scans"] * 64 < 0.15 * len(patches) * index.row_count
     assert counters["verifications"] < 10 * len(patches)
+
+
+def test_searches_do_not_keep_an_index_alive(bank):
+    rows, patches, other_index = bank
+    index = ExactIndex.build(rows[:100])
+    search_indexes([other_index, index], patches)
+    reference = weakref.ref(index.get_arrays()["vectors"].base)
+    del index
+    assert reference() is None
+
+
+def test_rows_that_overflow_the_widest_cell_stay_searchable(bank, monkeypatch):
+    monkeypatch.setattr(part, "MAX_STRAY_ROWS", 0)
+    rows, _, index = bank
+    center = index.get_arrays()["centers"][0, :DIMENSION]
+    nearest = rows[np.argsort(np.linalg.norm(rows - center, axis=1))[:1000]]
+    noise = 0.01 * np.random.default_rng(0).standard_normal((3, *nearest.shape), np.float32)
+    added, added_ids = nearest + noise, len(rows) + np.arange(3000).reshape(3, -1)
+    for vectors, row_ids in zip(added, added_ids, strict=True):
+        index = index.update(vectors, row_ids, [])
+    assert [item.live_count for item in index._parts] == [len(rows), 3000]
+    assert_array_equal(index.search(added)[1], added_ids.ravel())
 
 
 def test_removal_shares_the_base_arrays(bank):

@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
-from refbank.search import ExactIndex, compute_distance, compute_distances, part, search_indexes
+from refbank.search import ExactIndex, compute_distance, compute_distances, search_indexes
 from refbank.search.workspace import collect_counters
 from refbank.testing.mixture import PROFILES, Mixture
 
@@ -202,17 +202,17 @@ def test_searches_do_not_keep_an_index_alive(bank):
     assert reference() is None
 
 
-def test_rows_that_overflow_the_widest_cell_stay_searchable(bank, monkeypatch):
-    monkeypatch.setattr(part, "MAX_STRAY_ROWS", 0)
-    rows, _, index = bank
-    center = index.get_arrays()["centers"][0, :DIMENSION]
-    nearest = rows[np.argsort(np.linalg.norm(rows - center, axis=1))[:1000]]
-    noise = 0.01 * np.random.default_rng(0).standard_normal((3, *nearest.shape), np.float32)
-    added, added_ids = nearest + noise, len(rows) + np.arange(3000).reshape(3, -1)
-    for vectors, row_ids in zip(added, added_ids, strict=True):
-        index = index.update(vectors, row_ids, [])
-    assert [item.live_count for item in index._parts] == [len(rows), 3000]
-    assert_array_equal(index.search(added)[1], added_ids.ravel())
+def test_new_clusters_leave_the_widest_cell(bank, sample_subspace_mixture):
+    rng = np.random.default_rng(2)
+    strays = 4 * rng.standard_normal((1000, DIMENSION), np.float32)
+    index = ExactIndex.build(np.concatenate([bank[0], strays]))
+    added = sample_subspace_mixture(rng, 6000, DIMENSION, component_count=16)
+    added_ids, part_sizes = index.row_count + np.arange(len(added)), []
+    for step in np.split(np.arange(len(added)), 2):
+        index = index.update(added[step], added_ids[step], [])
+        part_sizes.append([part.live_count for part in index._parts])
+    assert part_sizes == [[12_000], [9000, 6000]]
+    assert_array_equal(index.search(added)[1], added_ids)
 
 
 def test_removal_shares_the_base_arrays(bank):

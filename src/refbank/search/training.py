@@ -150,7 +150,8 @@ def _fit_cell(
 def _estimate_scan_costs(ranks: Indices, rank_cost: float) -> Matrix:
     """Return the cost of scanning one row at each rank, including its share of the basis."""
     staged_costs = HEAD_AXES + PANEL_AXES / 2 + HEAD_PASS_FRACTION * ranks
-    return np.where(ranks < 2 * HEAD_AXES, ranks, staged_costs) + (rank_cost - 1) * ranks
+    costs: Matrix = np.where(ranks < 2 * HEAD_AXES, ranks, staged_costs) + (rank_cost - 1) * ranks
+    return costs
 
 
 def _estimate_candidate_fractions(offsets: Matrix, axes: Matrix, ranks: Indices) -> Matrix:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import ctypes
+import faulthandler
 import gc
 import os
 import platform
@@ -33,6 +34,7 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 def _configure_process() -> None:
     os.umask(0o077)
+    faulthandler.enable()  # A crash in native code would otherwise leave nothing in the log.
     threadpool_limits(1)  # Idle BLAS threads spin, and the node has its own threads.
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):

@@ -103,8 +103,9 @@ def measure_fairness(cluster, client, config, scenario, flood_seconds):
     fields = {k: v for k, v in msgspec.structs.asdict(flood).items() if v is not None}
     path = cluster.directory.path / "flood.toml"
     path.write_bytes(msgspec.toml.encode(fields))
-    command = [sys.executable, "-m", "refbank", "simulate", "--fill-only", "--process-count", "8"]
-    command += ["--scenario", path, "--config", cluster.client_config_path]
+    # Real stations do not compete with the nodes for cores.
+    command = ["nice", "-n", "12", sys.executable, "-m", "refbank", "simulate", "--fill-only"]
+    command += ["--process-count", "8", "--scenario", path, "--config", cluster.client_config_path]
     with subprocess.Popen(command, start_new_session=True) as process:
         try:
             print_bystander(

@@ -88,6 +88,11 @@ OPERATIONS = {
         ledger.ContributionRecord,
         query=contributions.WaitQuery,
     ),
+    "check_admission": Operation(
+        "Answer 429 if the merge backlog has no room for row_count rows. Nothing is reserved.",
+        contributions.Admission,
+        query=contributions.Admission,
+    ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions.",
         ledger.ContributionRecord,

@@ -88,6 +88,7 @@ def test_every_operation_answers_as_described(
         while not call("get_contribution", **contribution, wait_until="published")["version"]:
             pass
     call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
+    call("check_admission", **door, row_count=10)
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (

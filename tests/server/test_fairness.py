@@ -2,12 +2,16 @@
 
 import asyncio
 import os
+import socket
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 import uvloop
 
-from refbank.errors import OverloadedError
+from refbank import AsyncClient
+from refbank.client.connection import Connection
+from refbank.errors import ConflictError, OverloadedError
 from refbank.server.ledger.backlog import Backlog, PendingWork
 from refbank.server.merging.workers import WorkerPool
 
@@ -58,3 +62,22 @@ def test_each_part_type_admits_five_minutes_of_its_own_merge_rate(rows_per_secon
     backlog.pending["stalled"].first_seen_at -= 600
     counts = [count_admitted_uploads(backlog, name) for name in names]
     assert counts == [expected_count, expected_count, 0]
+
+
+def test_a_refused_upload_is_resent_only_when_the_backlog_has_room(monkeypatch):
+    full = OverloadedError("backlog")
+    request_once = AsyncMock(side_effect=[full, full, ({}, b""), ConflictError("last request")])
+    monkeypatch.setattr(Connection, "request_once", request_once)
+    monkeypatch.setattr(Connection, "find_group_urls", AsyncMock(return_value=[]))
+
+    async def submit_rows():
+        async with AsyncClient([url], "token") as client:
+            await client.submit_contribution("door", [[1.0], [2.0]], station_id="s1", sequence=1)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(ConflictError):
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        uvloop.run(submit_rows())
+    calls = request_once.call_args_list
+    assert [call.args[0] for call in calls] == ["POST", "GET", "GET", "POST"]
+    assert calls[1].args[1].endswith("/door/admission")
+    assert calls[1].kwargs["query"] == {"row_count": 2}

@@ -232,6 +232,7 @@ class AsyncClient:
             timeout_seconds,
             query=msgspec.structs.asdict(query),
             chunks=encode_array(rows),
+            admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
         )
 
     async def get_contribution(

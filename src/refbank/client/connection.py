@@ -14,7 +14,7 @@ import msgspec
 
 from refbank.client.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.concurrency import cancel_tasks
-from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
+from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
 from refbank.protocol.transport import Transport
@@ -127,12 +127,33 @@ class Connection:
         await self.transport.close()
 
     async def request_bytes(
-        self, method: str, path: str, timeout_seconds: float, **options: Any
+        self,
+        method: str,
+        path: str,
+        timeout_seconds: float,
+        admission_request: tuple[str, Mapping[str, int]] | None = None,
+        **options: Any,
     ) -> bytes:
-        _, body = await retry_until_timeout(
-            lambda: self.request_once(method, path, **options), timeout_seconds
-        )
-        return body
+        """Retry until the timeout, and return the answer's body.
+
+        After a refusal for overload, the request is sent again only once a GET of the path and
+        query in `admission_request` succeeds. Resending large bodies would add to the overload.
+        """
+        was_overloaded = False
+
+        async def attempt_request() -> bytes:
+            nonlocal was_overloaded
+            if was_overloaded and admission_request:
+                admission_path, query = admission_request
+                urls = options.get("preferred_urls", ())
+                await self.request_once("GET", admission_path, preferred_urls=urls, query=query)
+            try:
+                return (await self.request_once(method, path, **options))[1]
+            except OverloadedError:
+                was_overloaded = True
+                raise
+
+        return await retry_until_timeout(attempt_request, timeout_seconds)
 
     async def request_json(
         self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
+from collections import defaultdict
 from typing import Annotated, Literal
 
 import msgspec
@@ -55,10 +56,18 @@ class VectorPath(msgspec.Struct, frozen=True):
     vector_id: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
 
+class Admission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    row_count: Annotated[int, Meta(ge=1, le=MAX_CONTRIBUTION_BYTES)]
+
+
 class ContributionApi:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._budget = MemoryBudget(2 * _MAX_BODY_BYTES, 30.0)
+        self._budget = MemoryBudget(3 * _MAX_BODY_BYTES, 30.0)
+        # One part type's uploads leave a third of the node's budget to the others.
+        self._part_type_budgets: defaultdict[str, MemoryBudget] = defaultdict(
+            lambda: MemoryBudget(2 * _MAX_BODY_BYTES, 30.0)
+        )
 
     def list_endpoints(self) -> list[Endpoint]:
         collection = PART_TYPE + "/contributions"
@@ -67,6 +76,7 @@ class ContributionApi:
             Endpoint(
                 "POST", collection, self.submit_contribution, CONTRIBUTORS, "group", _MAX_BODY_BYTES
             ),
+            Endpoint("GET", PART_TYPE + "/admission", self.check_admission, CONTRIBUTORS, "group"),
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
             Endpoint(
                 "PUT", item + "/retraction", self.retract_contribution, ADMINISTRATORS, "group"
@@ -92,7 +102,11 @@ class ContributionApi:
             )
         archive, ingest = await self._open_ledger(request)
         check_extractor(archive.part_type, query.extractor_id)
-        async with self._budget.reserve_bytes(check_body_size(request, _MAX_BODY_BYTES)):
+        size = check_body_size(request, _MAX_BODY_BYTES)
+        async with (
+            self._part_type_budgets[archive.name].reserve_bytes(size),
+            self._budget.reserve_bytes(size),
+        ):
             array = decode_array(await read_body(request, _MAX_BODY_BYTES))
             if 4 * array.size > MAX_CONTRIBUTION_BYTES:
                 raise InvalidInputError(
@@ -101,6 +115,12 @@ class ContributionApi:
                 )
             vectors = await asyncio.to_thread(convert_to_rows, array, archive.part_type.dimension)
             return create_json_response(await ingest.submit_contribution(query, vectors))
+
+    async def check_admission(self, request: web.Request) -> web.Response:
+        query = parse_parameters(request.query, Admission)
+        archive, _ = await self._open_ledger(request)
+        self._node.backlog.check_admission(archive.part_type, query.row_count)
+        return create_json_response(query)
 
     async def get_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, WaitQuery)

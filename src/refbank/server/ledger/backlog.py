@@ -80,6 +80,11 @@ class Backlog:
         self.pending = pending
 
     def admit_rows(self, part_type: PartType, row_count: int) -> None:
+        self.check_admission(part_type, row_count)
+        if work := self.pending.get(part_type.name):
+            work.admitted_row_count += row_count
+
+    def check_admission(self, part_type: PartType, row_count: int) -> None:
         """Raise OverloadedError if more input could make a publication miss its deadline."""
         if (work := self.pending.get(part_type.name)) is None:
             self._idle_poll_due_at = 0.0
@@ -100,4 +105,3 @@ class Backlog:
                 f"part_type={part_type.name!r} has a merge backlog of {pending_row_count} rows "
                 f"(limit {max_row_count}), pending for {pending_seconds:.0f} s; retry later"
             )
-        work.admitted_row_count += row_count

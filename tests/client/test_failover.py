@@ -63,3 +63,11 @@ def test_overload_is_not_spread_to_every_replica():
     with pytest.raises(OverloadedError):
         run_race(outcomes)
     assert [len(remaining) for remaining in outcomes.values()] == [0, 0, 1, 1]
+
+
+def test_used_node_is_preferred_until_it_is_saturated():
+    health = NodeHealth()
+    health.record_utilization("a", 0.3)
+    assert sum(health.sort_urls("ab")[0] == "a" for _ in range(1000)) > 900
+    health.record_utilization("a", 1.0)
+    assert sum(health.sort_urls("ab")[0] == "a" for _ in range(1000)) < 400

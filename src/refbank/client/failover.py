@@ -17,6 +17,8 @@ T = TypeVar("T")
 _PENALTY_SECONDS = 0.5
 _MAX_PENALTY_DOUBLINGS = 5
 _UTILIZATION_LIFETIME_SECONDS = 5.0
+# A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
+_UNUSED_NODE_WEIGHT = 0.01
 _RETRY_INTERVAL_SECONDS = 0.25
 _MAX_OVERLOADED_COUNT = 2
 
@@ -58,6 +60,8 @@ class NodeHealth:
             if now - measured_at > _UTILIZATION_LIFETIME_SECONDS:
                 utilization = 0.3
             weight = max(1.0 - utilization, 0.1) ** 3
+            if url not in self._utilizations:
+                weight *= _UNUSED_NODE_WEIGHT
             return max(self._penalty_ends.get(url, 0.0), now), random.expovariate(weight)
 
         return sorted(urls, key=compute_key)

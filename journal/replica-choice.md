@@ -23,3 +23,40 @@ I expected the six cameras to see the same idle node and all go there, and plann
 where a node grants a waiting client its next free thread. That is at best the shared queue, and two
 plain probes already give 75 to 95% of its gain. Three probes are worse than two for exactly that
 reason. Having a node count the other cameras' probes gains at most 5%.
+
+## Probes, measured
+
+`benchmarks/cluster_scoring.py`, clustered, 5 nodes of 2 cores, on an otherwise idle machine,
+alternating a4089fa and 8b9d7ac, which adds only the probes. The first run of a4089fa also built the
+banks and timed out.
+
+| p99 in ms | Random | Probe 2 |
+| --- | --- | --- |
+| At 70% of the peak | 225, 132 | 70, 77, 67 |
+| A node paused, worst 10 s | 183, 1,177 (41 refusals) | 110, 108, 111 |
+| A node killed, worst 10 s | 251, 252 | 138, 87, 94 |
+| Share of the peak served at twice the peak | 73%, 68% | 58%, 59%, 53% |
+
+A client probes only while its requests spend over 20 ms on the nodes, and longer there than on the
+network. So a lightly loaded cluster pays nothing, and a WAN pays no second round trip.
+
+## The overload got worse
+
+I had expected probes to settle the overload, since a refusal no longer moves a part. The steps
+below ran on 3 nodes that share 2 cores, with 400,000 rows, a peak of about 340 parts/s, and 700
+offered by 350 stations that all start at once. One run each, and each row includes those above.
+
+| Change | Served /s | Timeouts of 5 s | Median refusal | Route requests |
+| --- | --- | --- | --- | --- |
+| Probes | 289 | 7,075 | 5.7 s | 2,312 |
+| A hedge or failover probes first; a refusal requests no route | 330 | 5,577 | 5.0 s | 5,529 |
+| The backlog includes the event loop's lag; a late request waits 2 s, not 0.5 s, to request a route | 302 | 2,361 | 1.0 s | 2,951 |
+| **16 listeners on the one socket**, and abandoned connections return to the pool | 362 | 0 | 0.05 s | 1,118 |
+
+The first two changes treated symptoms. `ss -ltn` showed the cause: 500 to 1,000 connections in each
+node's accept queue. The event loop accepts one connection an iteration, and an iteration of a busy
+node takes tens of milliseconds. A client with a waiting connection saw a silent node, and opened
+another. The two parts of the last row were not measured apart.
+
+The lag stays in the backlog because a fast search leaves the event loop as the bottleneck. The
+search queue is then never full, and parts wait in the sockets, where nothing counts them.

@@ -34,3 +34,5 @@ The client's CPU time fell from 0.83 to 0.62 ms a part (1.24 to 0.78 with TLS), 
   connection, and a TLS handshake costs more than the read.
 - The floor for `recv_into` of 819 kB is 0.1 to 0.2 ms. The rest is validation (two passes over the
   patches) and two hand-overs between the event loop and a scoring thread.
+- A pool of plain threads on a `SimpleQueue`, in place of `run_in_executor`, cost 0.27 to 0.33 ms a
+  call against 0.35 to 0.39, with cold caches. That is 1% of a part, so the library's pool stays.

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from refbank.client import fan_out
+from refbank.client import fan_out, replicas
 from refbank.client.failover import NodeHealth
 from refbank.protocol.scores import ScoreQuery
 
@@ -19,8 +19,9 @@ def test_hedges_back_off_when_no_replica_answers(monkeypatch):
         await wait_until_late("a")
         await wait_until_late("b")
 
-    monkeypatch.setattr(fan_out, "asyncio", SimpleNamespace(sleep=record_delay))
-    monkeypatch.setattr(fan_out, "race_nodes", let_two_attempts_be_late)
+    monkeypatch.setattr(replicas, "asyncio", SimpleNamespace(sleep=record_delay))
+    monkeypatch.setattr(replicas, "race_nodes", let_two_attempts_be_late)
+    monkeypatch.setattr(replicas.QueueProber, "is_active", False)
     route = SimpleNamespace(
         part_type=SimpleNamespace(name="door", shard_count=1),
         replicas=[SimpleNamespace(url="a", site="main", version=0, shards=(0,))],

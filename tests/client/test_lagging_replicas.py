@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from refbank.client import fan_out
+from refbank.client import fan_out, replicas
 from refbank.client.failover import NodeHealth
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Replica
@@ -31,7 +31,7 @@ def test_other_sites_answer_only_while_the_local_replica_is_below_the_floor(monk
         return asyncio.run(scorer.score_patches(patches, ScoreQuery(min_version=min_version)))
 
     clock = SimpleNamespace(monotonic=lambda: 0.0)
-    monkeypatch.setattr(fan_out, "time", clock)
+    monkeypatch.setattr(replicas, "time", clock)
     monkeypatch.setattr(fan_out, "request_shard_scores", answer_with_url)
     routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
     scorer = fan_out.FanOut(None, NodeHealth(), routes, "plant")

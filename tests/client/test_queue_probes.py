@@ -1,13 +1,16 @@
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from refbank.client.failover import NodeHealth
 from refbank.client.queue_probes import QueueProber
+from refbank.client.replicas import Replicas
 from refbank.errors import OverloadedError
 from refbank.protocol.frames import Frame
-from refbank.protocol.scores import ProbeReply
+from refbank.protocol.messages import Replica
+from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardRequest
 from refbank.protocol.transport import NodeUnreachableError
 
 FULL_SECONDS = 1.0
@@ -31,9 +34,9 @@ class ScriptedTransport:
 
 def select_url(**backlogs):
     async def probe_nodes():
-        prober = QueueProber(ScriptedTransport(backlogs), NodeHealth())
+        prober = QueueProber(ScriptedTransport(backlogs))
         try:
-            return await prober.select_url(list(backlogs))
+            return (await prober.select_url(list(backlogs)))[0]
         finally:
             await prober.close()
 
@@ -62,6 +65,29 @@ def test_overload_needs_a_refusal_from_both_nodes():
     ids=["fast search", "slow search", "slow network"],
 )
 def test_probes_are_sent_only_when_they_can_pay(latency_seconds, node_seconds, expected):
-    prober = QueueProber(ScriptedTransport({}), NodeHealth())
+    prober = QueueProber(ScriptedTransport({}))
     prober.record_answer(latency_seconds, node_seconds)
     assert prober.is_active == expected
+
+
+def test_hedge_sends_patches_only_once_the_other_replica_has_room():
+    backlogs, sent_urls = [FULL_SECONDS, FULL_SECONDS, 0.1], []
+
+    class DrainingTransport:
+        async def exchange_frames(self, url, *frame):
+            return await ScriptedTransport({url: backlogs.pop(0)}).exchange_frames(url, *frame)
+
+    async def send_to_url(url):
+        sent_urls.append(url)
+        if len(sent_urls) == 1:
+            await asyncio.Event().wait()
+        return len(backlogs), ShardReply()
+
+    route = SimpleNamespace(
+        replicas=[Replica(url=url, site="main", version=1, shards=(0,)) for url in "ab"]
+    )
+    routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
+    request = ShardRequest(part_type="door", shards=(0,), query=ScoreQuery(), patch_count=800)
+    replicas = Replicas(DrainingTransport(), NodeHealth(), routes, None)
+    assert asyncio.run(replicas.send_request(request, send_to_url)) == 0
+    assert sorted(sent_urls) == ["a", "b"]

@@ -7,31 +7,28 @@ spend long on the nodes (journal/replica-choice.md).
 from __future__ import annotations
 
 import asyncio
-import math
-import time
 from collections.abc import Sequence
 
 import msgspec
 
-from refbank.client.failover import NodeHealth
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply
-from refbank.protocol.transport import Transport
+from refbank.protocol.transport import NodeUnreachableError, Transport
 
 _MIN_NODE_SECONDS = 0.02  # faster requests gain too little from a probe
 _MAX_WAIT_SECONDS = 0.05  # for the first reply
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first node is idle
-_PROBE_TIMEOUT_SECONDS = 1.0
+_PROBE_TIMEOUT_SECONDS = 10.0
 
 
 class QueueProber:
     """The probes of one part type."""
 
-    def __init__(self, transport: Transport, health: NodeHealth) -> None:
-        self._transport, self._health = transport, health
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
         self._gain_seconds = 0.0  # moving average; probes are sent while it is positive
-        self._probes: dict[str, asyncio.Task[ProbeReply | None]] = {}
+        self._probes: dict[str, asyncio.Task[ProbeReply | RefbankError]] = {}
 
     @property
     def is_active(self) -> bool:
@@ -42,50 +39,56 @@ class QueueProber:
         gain_seconds = node_seconds - max(latency_seconds - node_seconds, _MIN_NODE_SECONDS)
         self._gain_seconds += 0.25 * (gain_seconds - self._gain_seconds)
 
-    def record_overload(self) -> None:
+    def start_probing(self) -> None:
         self._gain_seconds = max(self._gain_seconds, _MIN_NODE_SECONDS)
 
-    async def _request_backlog(self, url: str) -> ProbeReply | None:
+    async def _request_backlog(self, url: str) -> ProbeReply | RefbankError:
         try:
             async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                 frame = await self._transport.exchange_frames(url, SHARD_SCORES_PATH, b"", ())
-        except (RefbankError, TimeoutError):
-            self._health.record_failure(url, unreachable=True)
-            return None
-        return msgspec.json.decode(frame.header, type=ProbeReply)
+        except RefbankError as error:
+            return error
+        except TimeoutError:
+            return NodeUnreachableError(f"{url} did not answer a probe")
+        reply = msgspec.json.decode(frame.header, type=ProbeReply)
+        return OverloadedError(f"the scoring queue of {url} is full") if reply.is_full else reply
 
-    def _start_probe(self, url: str) -> asyncio.Task[ProbeReply | None]:
+    def _start_probe(self, url: str) -> asyncio.Task[ProbeReply | RefbankError]:
         """A late probe keeps running, because cancelling it would close its connection."""
         if url not in self._probes or self._probes[url].done():
             self._probes[url] = asyncio.create_task(self._request_backlog(url))
         return self._probes[url]
 
-    async def select_url(self, urls: Sequence[str]) -> str | None:
-        """Return the less loaded of the first two `urls`, or None if no reply names one.
+    async def check_capacity(self, url: str) -> None:
+        """Return once `url` has answered that its queue is not full."""
+        if isinstance(reply := await asyncio.shield(self._start_probe(url)), RefbankError):
+            raise reply
+
+    async def select_url(self, urls: Sequence[str]) -> tuple[str | None, float]:
+        """Return the less loaded of the first two `urls` and its backlog, or else (None, 0).
 
         Raises OverloadedError if both are full, which spares them from receiving the part.
         """
         pending = {self._start_probe(url): url for url in urls[:2]}
-        best_url, best_seconds, full_count = None, math.inf, 0
-        deadline = time.monotonic() + _MAX_WAIT_SECONDS
-        while pending and best_seconds > 0:
+        backlogs: dict[str, float] = {}
+        full_count, timeout_seconds = 0, _MAX_WAIT_SECONDS
+        while pending and 0 not in backlogs.values():
             done, _ = await asyncio.wait(
-                pending, timeout=deadline - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+                pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
                 break
             for probe in done:
                 url, reply = pending.pop(probe), probe.result()
-                if reply is not None and reply.is_full:
+                if isinstance(reply, ProbeReply):
+                    backlogs[url] = reply.backlog_seconds
+                    # The other reply can save at most this backlog.
+                    timeout_seconds = _SECOND_REPLY_SECONDS + reply.backlog_seconds / 8
+                elif isinstance(reply, OverloadedError):
                     full_count += 1
-                    self._health.record_failure(url, unreachable=False)
-                elif reply is not None and reply.backlog_seconds < best_seconds:
-                    best_url, best_seconds = url, reply.backlog_seconds
-            # A better reply can save at most `best_seconds`.
-            deadline = min(deadline, time.monotonic() + _SECOND_REPLY_SECONDS + best_seconds / 8)
-        if urls and full_count == len(urls[:2]):
-            raise OverloadedError(f"the scoring queues of {', '.join(urls[:2])} are full")
-        return best_url
+                    if full_count == len(urls[:2]):
+                        raise reply
+        return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
     async def close(self) -> None:
         await cancel_tasks(self._probes.values())

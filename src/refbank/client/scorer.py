@@ -12,12 +12,12 @@ import numpy as np
 
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.client.failover import retry_until_timeout
-from refbank.client.fan_out import PATCHES_PER_PART, FanOut
+from refbank.client.fan_out import FanOut
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
-from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 

@@ -19,6 +19,7 @@ from refbank.vectors import VectorIds
 VERSION_HEADER = "Refbank-Version"
 DIGEST_HEADER = "Refbank-Digest"
 SHARD_SCORES_PATH = "/v1/shard-scores"
+PATCHES_PER_PART = 800  # the unit of load and latency estimates
 
 Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
 

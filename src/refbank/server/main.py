@@ -11,6 +11,7 @@ import os
 import platform
 import resource
 import signal
+import socket
 import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +30,9 @@ from refbank.server.node import Node
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
+# libuv accepts one connection for each listener in an iteration of the event loop. With one
+# listener, a busy node leaves new connections waiting for seconds (journal/replica-choice.md).
+_LISTENER_COUNT = 16
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
@@ -66,9 +70,11 @@ async def _serve_requests(config: NodeConfig) -> None:
         shutdown_timeout=1.0,
     )
     await runner.setup()
-    await web.TCPSite(
-        runner, config.listen_host, url.port, ssl_context=ssl_context, backlog=4096
-    ).start()
+    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
+    with socket.create_server((config.listen_host, url.port), family=family) as listener:
+        for _ in range(_LISTENER_COUNT):
+            site = web.SockSite(runner, listener.dup(), ssl_context=ssl_context, backlog=4096)
+            await site.start()
     gc.freeze()
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop_requested.set())

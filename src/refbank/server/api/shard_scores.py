@@ -39,6 +39,7 @@ class ShardScoreApi:
     def __init__(self, node: Node) -> None:
         self._node, self._scoring = node, node.scoring
         self._free_bytes = _MEMORY_BYTES
+        self._request_count = 0  # with a body
 
     def list_endpoints(self) -> list[Endpoint]:
         return [Endpoint("GET", SHARD_SCORES_PATH, self.score_shards, EVERYONE)]
@@ -68,6 +69,7 @@ class ShardScoreApi:
             if size > self._free_bytes or (size and self._scoring.executor.is_full):
                 return False
             reserved_bytes, self._free_bytes = size, self._free_bytes - size
+            self._request_count += size > 0
             loop = asyncio.get_running_loop()
             timer = loop.call_later(compute_body_timeout(size), stream.transport.abort)
             return True
@@ -78,7 +80,8 @@ class ShardScoreApi:
             if timer is not None:
                 timer.cancel()
             if frame is not None and not (frame.header or frame.body):
-                stream.write_frame(msgspec.json.encode(self._scoring.executor.describe_queue()))
+                backlog = await self._scoring.executor.measure_backlog(self._request_count)
+                stream.write_frame(msgspec.json.encode(backlog))
                 return
             try:
                 reply, body = await self._score_frame(frame, credential)
@@ -89,6 +92,7 @@ class ShardScoreApi:
                 stream.write_frame(msgspec.json.encode(ShardReply(error=refusal)))
         finally:
             self._free_bytes += reserved_bytes
+            self._request_count -= reserved_bytes > 0
         record_request(SHARD_SCORES_PATH, status, time.perf_counter() - started_at)
 
     async def _score_frame(

@@ -17,7 +17,8 @@ from refbank.vectors import Distances, VectorIds, Vectors
 MAX_QUEUE_SECONDS = 0.3
 # Lower, so that a part that follows a probe is seldom refused after it has been sent.
 _MAX_PROBED_QUEUE_SECONDS = 0.25
-_THREAD_SLICE_SECONDS = 0.025  # a longer search is split over idle threads
+_LOOP_ITERATIONS_PER_REQUEST = 8
+_THREAD_SLICE_SECONDS = 0.015  # a longer search is split over idle threads
 _INITIAL_SECONDS_PER_PATCH = 2e-5
 _UTILIZATION_WINDOW_SECONDS = 1.0
 
@@ -38,21 +39,26 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
-    def _exceeds_backlog(self, seconds: float) -> bool:
-        return (
-            self._claimed_thread_count >= 2 * self.thread_count
-            and self._pending_seconds > seconds * self.thread_count
-        )
-
     @property
     def is_full(self) -> bool:
-        return self._exceeds_backlog(MAX_QUEUE_SECONDS)
+        return (
+            self._claimed_thread_count >= 2 * self.thread_count
+            and self._pending_seconds > MAX_QUEUE_SECONDS * self.thread_count
+        )
 
-    def describe_queue(self) -> ProbeReply:
-        pending_seconds = self._pending_seconds if self._claimed_thread_count else 0.0
+    async def measure_backlog(self, request_count: int) -> ProbeReply:
+        """`request_count` requests are being received or searched.
+
+        With fast searches the event loop saturates first, and parts wait for it in the sockets.
+        """
+        started_at = time.perf_counter()
+        await asyncio.sleep(0)
+        loop_seconds = (time.perf_counter() - started_at) * _LOOP_ITERATIONS_PER_REQUEST
+        seconds = self._pending_seconds / self.thread_count if self._claimed_thread_count else 0.0
+        is_saturated = max(request_count, self._claimed_thread_count) >= 2 * self.thread_count
+        seconds += loop_seconds * is_saturated
         return ProbeReply(
-            backlog_seconds=pending_seconds / self.thread_count,
-            is_full=self._exceeds_backlog(_MAX_PROBED_QUEUE_SECONDS),
+            backlog_seconds=seconds, is_full=is_saturated and seconds > _MAX_PROBED_QUEUE_SECONDS
         )
 
     async def search_patches(

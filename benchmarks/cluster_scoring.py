@@ -25,6 +25,7 @@ from refbank.testing.fleet.workloads import load_workload
 CLUSTER_SIZE = 5
 LOAD_FRACTION = 0.7
 PHASE_NAMES = ("publication", "overload", "failures")
+MAX_INITIAL_CORE_RATE = 120  # beyond it, the search is no longer most of the cost
 RATE_STEP = 1.15
 SWAP_SECONDS = 2.0  # counted as part of a publication, after its commit
 
@@ -183,9 +184,9 @@ def main():
             os.sched_setaffinity(0, cores[server_core_count:])
             process_count = min(max((len(cores) - server_core_count) // 2, 1), 10)
             phases = Phases(cluster, config, scenario, process_count)
-            estimated_rate = search_rate * server_core_count
-            phases.run_load("placement", 0.4 * estimated_rate, 10, warmup_seconds=30)
-            peak_rate = phases.find_peak(0.6 * estimated_rate)
+            rate = 0.4 * min(search_rate, MAX_INITIAL_CORE_RATE) * server_core_count
+            _, report = phases.run_load("placement", rate, 10, warmup_seconds=30)
+            peak_rate = phases.find_peak(0.9 * report.parts_per_core_second * server_core_count)
             print(f"peak: {peak_rate:.0f} parts/s")
             _, quiet = phases.run_load("quiet", LOAD_FRACTION * peak_rate, 20)
             if "publication" in options.phases:

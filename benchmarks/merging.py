@@ -35,7 +35,7 @@ def list_commands(size, features, output_directory):
         [*growth, *select_for_size("--capacity 20000 --row-count 100", "")],
         [
             *growth,
-            *("--profile", "gaussian", "--history-factors", "10,100,1000,4200"),
+            *("--profile", "gaussian", "--history-factors", "10,100,1000"),
             *select_for_size("--capacity 500 --row-count 100", "--capacity 50000"),
         ],
         [

@@ -7,9 +7,13 @@ the line must not wait for a recalibration.
 | --- | --- | --- |
 | Stay on the calibrated version until the next calibration ends | Score and threshold always match | The verdict is below a version that the same client has waited for; a retraction takes effect late; old versions must stay loaded |
 | `not_inspected` until the calibration ends | Never a stale threshold | Stops the line at every version |
-| **Newest version, previous threshold** | All distances come from one version, which never decreases | The threshold lags; `calibration_version` shows it |
+| Newest version, previous threshold | All distances come from one version, which never decreases | If the threshold falls, a part passes that fails on both versions. The first part of a version starts the recalibration, so it is always exposed |
+| **Newest version, lower bound on its threshold** | The same, and no false pass | One more request of about 200 patches for each version; a borderline part may be rejected |
 
-Only the last was built; the others fail a requirement outright.
+The first two fail a requirement outright. The third was built first and replaced; a test reproduces
+its false pass. The bound rescores the 4 farthest patches of the k + 49 highest-scoring held-out
+parts. In a trial on magnetic tile features it equalled the full threshold at all five version
+changes, though none of them moved that threshold. Its slack on a fast-growing bank is not measured.
 
 **The quantile.** `numpy.quantile(scores, 0.99)` of 100 parts lies at about the second largest score,
 whose expected false-reject rate is 2/101: twice the target. The k-th largest with

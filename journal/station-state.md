@@ -34,9 +34,10 @@ Up to 128 MiB of uncovered patches, the selection is exact farthest-first. For m
 | --- | --- | --- | --- |
 | Full bank of 20,000 rows | 83 s | 0.78 GB | 775,955 |
 | Empty bank | 69 s | 0.69 GB | 5,743,616 |
+| Full bank, with second nearest rows, beside another benchmark | 208 s | 0.78 GB | 775,955 |
 
 Known cost: no cover by an own point is stored, so a sync on a new version rescores every waiting
-patch. That keeps the state to one row ID and one distance a patch. A backlog of one station-hour
+patch. That keeps the state to two row IDs and distances a patch. A backlog of one station-hour
 then costs the cluster as much as that hour's live scoring; a sync with under 1/16 of its upload
 budget left skips the work.
 
@@ -47,8 +48,13 @@ batch of its own, is withheld because the first covers it; after the retraction 
 uncovered and sends it. So the station also quarantines every patch within the filter threshold of
 the retracted rows. Two more ways back are closed and tested: a backlog sent while the retraction is
 recorded but unpublished (related contributions are read from a quorum before each send), and an old
-disk that has the batch but not the outbox entry (all batches older than the receipt are
+disk that has the batch but not the outbox entry (all batches that the disk held are
 quarantined). Another station's copy of the defect cannot be told from a normal patch, and is sent.
+
+An independent check found two more. The old-disk rule compared the station's clock with the
+receipt's, so a fast clock quarantined nothing; it now uses batch IDs. And once a summary had expired,
+its second images were not found; the station now falls back on the batches' sent patches and on the
+stored covering rows.
 
 The first cluster run found one bug: a retraction can empty the bank, and the recheck then raised
 `NotFoundError` instead of sending the patches.

@@ -59,6 +59,7 @@ MEMBER_WORDS = BATCH_QUERIES // 64
 # In a large chunk, leaves within this fraction of the squared bound are scanned first.
 NEAR_LEAF_FRACTION = np.float32(0.005)
 MIN_TWO_PASS_LEAVES = 256
+MAX_HOME_DISTANCE = 1.5  # In clearances. A farther query has probably guessed the wrong home cell.
 # A query searches its home cell, its nearest cell, the balls that contain it, and then the rest.
 HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)
 
@@ -145,11 +146,14 @@ def _search_cell(
         project_rows(partition, cell_index, search.patches, members, count, workspace.projection)
         for tile_row in range(count):
             if round_index == HOME_ROUND:
-                query = workspace.queries[members[tile_row]]
-                query.clearance -= workspace.projection.rows[tile_row].norm
-                if query.clearance <= 0:  # The guess was wrong.
-                    query.home_column = -1
+                query, row = (
+                    workspace.queries[members[tile_row]],
+                    workspace.projection.rows[tile_row],
+                )
+                if row.norm > MAX_HOME_DISTANCE * query.clearance:
+                    query.home_column, query.clearance = -1, 0
                     continue
+                query.clearance -= row.norm
             workspace.slots[slot_count].query = members[tile_row]
             slot_count += _add_slot(workspace, part, cell_index, tile_row, slot_count)
     workspace.counters.projections += member_count
@@ -234,11 +238,12 @@ def _score_cells(
                 query.center_error = max(query.center_error, buffers.rows[index].error)
         for index in range(count):
             scores = workspace.center_scores + (first + index) * column_count
+            column = find_minimum_index(scores, column_count)
             home_column = workspace.queries[indices[index]].home_column
             if home_column >= 0:
                 scores[home_column] = INFINITY
-                continue
-            column = find_minimum_index(scores, column_count)
+                if home_column == column:
+                    continue
             is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
             scores[column] = INFINITY
             is_contained = _select_cells(search, containing_members, first + index, ZERO)
@@ -280,11 +285,12 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
         for position in range(active_count):
             cell_index, member_count = active_cells[position], int64(0)
             words = members + cell_index * MEMBER_WORDS
-            # A cell of high rank is read in full, so it is only seeded if the next round reads it.
+            # A large cell of high rank is mostly read in full, so the two rounds share one read.
             later_words = words + search.column_count * MEMBER_WORDS
             is_deferred = (
                 round_index == NEAREST_ROUND
                 and partition.cells[cell_index].stage_count > 1
+                and part.segments[0].chunks[cell_index].leaf_count >= MIN_TWO_PASS_LEAVES
                 and not (search.is_seed_only or search.sufficient_distance > 0)
                 and _has_members(later_words)
             )

@@ -32,6 +32,7 @@ from refbank.search.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.workspace import BATCH_QUERIES, CANDIDATE_THRESHOLD, SCAN_VISITORS
 
 PREFETCH_DISTANCE_BYTES = 6144
+PREFETCH_TILES = 8
 # With fewer visitors, a leaf's later stages are rarely read, so they are not prefetched.
 MIN_PREFETCH_VISITORS = 4
 
@@ -82,7 +83,7 @@ def scan_stage(
     slots, stages = workspace.slots, workspace.slot_stages[stage * BATCH_QUERIES]
     codes, sums = workspace.slot_codes + first_axis * BATCH_QUERIES, workspace.scan_sums
     previous, stride = (sums, LEAF_ROWS) if stage else (cast_pointer(block, np.float32), 0)
-    passed = 0
+    passed = tile_count = 0
     while mask:
         second_mask = mask & (mask - 1)
         third_mask = second_mask & (second_mask - 1)
@@ -132,7 +133,8 @@ def scan_stage(
             passed |= (mask ^ remaining) & _test_rows(
                 single, slots[a], stages[a], values, previous + i * stride, sums + i * LEAF_ROWS
             )
-        mask = remaining
+        mask, tile_count = remaining, tile_count + 1
+        prefetch_stride *= tile_count < PREFETCH_TILES
         prefetch_start = prefetch_start + axis_count * prefetch_stride
     return passed
 
@@ -192,7 +194,7 @@ def scan_visits(
         is_busy = upcoming.end - upcoming.start >= MIN_PREFETCH_VISITORS
         byte_count = block_bytes if is_busy else head_bytes
         # The first tiles of this leaf prefetch a later one, at most a line per line that they read.
-        line_count = head_axes * (min(SCAN_VISITORS, visit.end - visit.start + 3) >> 2)
+        line_count = head_axes * min(PREFETCH_TILES, (visit.end - visit.start + 3) >> 2)
         stride = min(64, 1 + byte_count // line_count)
         excess_bytes = max(0, byte_count - 64 * line_count)
         prefetch_bytes(target, excess_bytes)

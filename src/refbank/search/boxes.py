@@ -76,18 +76,9 @@ def get_box_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
 
 
 @compile_inline
-def _get_scan_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
-    """Return the lower of the pass's limit and the query's; `min` would drop a NaN bound."""
-    limit: np.float32 = get_box_limit(workspace, slot)
-    return np.float32(slot.box_limit) if slot.box_limit < limit else limit
-
-
-@compile_inline
 def _queue_leaves(
     workspace: StructPointer,
     boxes: Pointer,
-    plane_bounds: Pointer,
-    has_planes: bool,
     slot_count: int,
     visit: StructPointer,
     visitor_count: int,
@@ -101,10 +92,7 @@ def _queue_leaves(
         slot_index = group_slots[index]
         slot = workspace.slots[slot_index]
         distances = measure_boxes(boxes, workspace.slot_points + slot_index * PANEL_AXES, slot)
-        if has_planes:
-            distances = select_maximum(distances, plane_bounds[slot_index * BOX_LANES])
-        mask = compare_at_most(distances, _get_scan_limit(workspace, slot))
-        leaf_masks[index] = mask & ~compare_at_most(distances, slot.box_floor)
+        leaf_masks[index] = compare_at_most(distances, get_box_limit(workspace, slot))
         leaves |= leaf_masks[index]
     visit_count = count_bits(leaves)
     for index in range(visit_count):
@@ -141,9 +129,8 @@ def scan_chunk(
     cell_index: int,
     slot_count: int,
     has_planes: bool,
-    is_last_pass: bool,
 ) -> None:
-    """For each slot, scan at least the leaves whose squared bound is in (box_floor, box_limit]."""
+    """For each slot, scan the leaves that its planes, or else its boxes, do not rule out."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     group_masks, group_slots = workspace.group_masks, workspace.group_slots
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
@@ -151,23 +138,18 @@ def scan_chunk(
         segment.group_leaves + chunk.group_start,
         segment.leaves[chunk.leaf_start],
     )
-    # Under the full limit, boxes prune too few of the leaves that planes leave to repay their cost.
-    uses_leaf_boxes = not (has_planes and is_last_pass)
     visit_count = visitor_count = int64(0)
     for block_index in range(block_count):
         groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
         for slot_index in range(slot_count):
             slot = workspace.slots[slot_index]
-            limit, mask = _get_scan_limit(workspace, slot), -1
             if has_planes:
-                bounds = load_vector(plane_bounds + slot_index * BOX_LANES, BOX_LANES)
-                mask = compare_at_most(bounds, limit)
-            if mask:
+                distances = load_vector(plane_bounds + slot_index * BOX_LANES, BOX_LANES)
+            else:
                 point = workspace.slot_points + slot_index * PANEL_AXES
                 distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
-                mask &= compare_at_most(distances, limit)
-            group_masks[slot_index] = mask
-            groups |= mask
+            group_masks[slot_index] = compare_at_most(distances, get_box_limit(workspace, slot))
+            groups |= group_masks[slot_index]
         leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
         while groups:
             lane = find_first_bit(groups)
@@ -176,12 +158,12 @@ def scan_chunk(
             count = select_by_bit(
                 group_slots, workspace.slot_numbers, group_masks, lane, slot_count
             )
-            if uses_leaf_boxes:
+            if not has_planes:
                 upcoming = leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE
                 prefetch_bytes(upcoming, 4 * BOX_BLOCK_SIZE if groups else 0)
                 block = leaf_boxes + lane * BOX_BLOCK_SIZE
                 added_count, visitor_count = _queue_leaves(
-                    workspace, block, plane_bounds + lane, has_planes, count, visit, visitor_count
+                    workspace, block, count, visit, visitor_count
                 )
             else:
                 end = group_leaves[group + 1] if group + 1 < chunk.group_count else chunk.leaf_count
@@ -217,9 +199,7 @@ def seed_slots(
         query = workspace.queries[slot.query]
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
             visitors[position] = -1
-        if query.is_seeded or (
-            query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm
-        ):
+        if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
             continue
         group, group_distance = slot.anchor if has_planes else 0, INFINITY
         for block_index in range(0 if has_planes else block_count):

@@ -33,7 +33,6 @@ from refbank.search.planes import bound_groups
 from refbank.search.products import QUERY_CODE_LIMIT
 from refbank.search.projection import (
     INFINITY,
-    ROUND_DOWN,
     ROUND_UP,
     TILE_ROWS,
     ZERO,
@@ -56,9 +55,7 @@ from refbank.search.structs import Pointer, StructPointer, view_struct
 from refbank.search.workspace import BATCH_QUERIES, SEARCH
 
 MEMBER_WORDS = BATCH_QUERIES // 64
-# In a large chunk, leaves within this fraction of the squared bound are scanned first.
-NEAR_LEAF_FRACTION = np.float32(0.005)
-MIN_TWO_PASS_LEAVES = 256
+MIN_DEFERRED_LEAVES = 256
 MAX_HOME_DISTANCE = 1.5  # In clearances. A farther query has probably guessed the wrong home cell.
 # A query searches its home cell, its nearest cell, the balls that contain it, and then the rest.
 HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)
@@ -110,26 +107,6 @@ def _add_slot(
     return True
 
 
-@compile_inline
-def _set_pass_limits(
-    workspace: StructPointer, slot_count: int, is_last_pass: bool, has_near_pass: bool
-) -> bool:
-    """Set the range of box distances that each slot scans; return whether any slot has one."""
-    is_needed = is_last_pass
-    for slot_index in range(slot_count):
-        slot = workspace.slots[slot_index]
-        query, limit = workspace.queries[slot.query], get_box_limit(workspace, slot)
-        if is_last_pass:
-            # The passes overlap, because a group's bound may round above that of its leaf.
-            slot.box_floor = slot.box_limit * ROUND_DOWN if has_near_pass else -1
-            slot.box_limit = limit
-        else:
-            slot.box_floor = -1
-            slot.box_limit = -1 if query.is_seeded else limit * NEAR_LEAF_FRACTION
-            is_needed, query.is_seeded = is_needed or not query.is_seeded, True
-    return is_needed
-
-
 @compile_in_caller
 def _search_cell(
     search: StructPointer,
@@ -160,26 +137,17 @@ def _search_cell(
     workspace.counters.slots += slot_count
     if slot_count == 0:
         return
-    is_near = round_index != LAST_ROUND
-    has_basis = partition.cells[cell_index].basis_start >= 0
     for segment_index in range(part.segment_count):
         segment = part.segments[segment_index]
-        leaf_count = segment.chunks[cell_index].leaf_count
-        if leaf_count == 0:
+        if segment.chunks[cell_index].leaf_count == 0:
             continue
         has_planes = segment_index == 0 and cell_index == part.plane_cell
         if has_planes:
             bound_groups(search, part.planes, slot_count)
-        if is_near and segment_index == 0:
+        if round_index != LAST_ROUND and segment_index == 0:
             seed_slots(search, partition, segment, cell_index, slot_count, has_planes)
-        has_near_pass = is_near and has_basis and leaf_count >= MIN_TWO_PASS_LEAVES
-        for is_last_pass in (False, True):
-            if is_seed_only if is_last_pass else not has_near_pass:
-                continue
-            if _set_pass_limits(workspace, slot_count, is_last_pass, has_near_pass):
-                scan_chunk(
-                    search, partition, segment, cell_index, slot_count, has_planes, is_last_pass
-                )
+        if not is_seed_only:
+            scan_chunk(search, partition, segment, cell_index, slot_count, has_planes)
         for slot_index in range(slot_count):
             workspace.slots[slot_index].seed_row = -1
 
@@ -290,7 +258,7 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
             is_deferred = (
                 round_index == NEAREST_ROUND
                 and partition.cells[cell_index].stage_count > 1
-                and part.segments[0].chunks[cell_index].leaf_count >= MIN_TWO_PASS_LEAVES
+                and part.segments[0].chunks[cell_index].leaf_count >= MIN_DEFERRED_LEAVES
                 and not (search.is_seed_only or search.sufficient_distance > 0)
                 and _has_members(later_words)
             )

@@ -37,7 +37,6 @@ QUERY = StructType(
     excluded_row_id=int64,
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
-    is_seeded=int32,  # whether it has scanned its nearest leaves in a large cell
     home_column=int32,  # a cell that only the home round searches, or -1
     clearance=float32,  # of the home cell; from the query itself once it has been projected
 )
@@ -51,8 +50,6 @@ SLOT = StructType(
     error=float32,  # of the int8 coordinates
     box_error=float32,  # of the float32 coordinates
     norm=float32,  # of the offset from the center
-    box_floor=float32,  # leaves with a squared box distance in (box_floor, box_limit] are scanned
-    box_limit=float32,
     nibble_factor=float32,
     nibble_bias=float32,
     nibble_error=float32,

@@ -171,6 +171,8 @@ class EtcdMember:
                     # others have a quorum without this one; otherwise etcd starts again.
                     await self._remove_own_member(await self._cluster.list_members())
                     raise StaleDiskError(suspicion)
+                if self._exit_count:  # etcd 3.5 exits at once if its ID has been removed.
+                    await self._check_own_member()
             except (UnavailableError, OSError) as error:
                 log_failure("supervising etcd", error)
             await asyncio.sleep(_RESTART_DELAY_SECONDS)
@@ -223,20 +225,27 @@ class EtcdMember:
         self._timeout_count += 1
         return f"etcd failed for {timeout_seconds:g} s while the other members had a quorum"
 
+    async def _check_own_member(self) -> RaftMember:
+        """Return this node's entry in etcd's list. Raises StaleDiskError if the log is not its."""
+        members = await self._cluster.list_members()
+        own = next((member for member in members if member.peer_url == self._peer_url), None)
+        if own is None:
+            raise StaleDiskError("etcd's membership list has no entry for this node")
+        # A new etcd takes its ID from any peer's list, which may still hold the removed member.
+        if own.is_learner and await asyncio.to_thread(
+            is_log_of_other_member, self.directory, int(own.member_id)
+        ):
+            raise StaleDiskError("etcd started with the ID of a removed member")
+        return own
+
     async def _is_failing_alone(self, etcd: EtcdProcess) -> bool:
         with contextlib.suppress(UnavailableError):
             await etcd.post_request("kv/txn", encode_transaction())
             return False
         with contextlib.suppress(UnavailableError):
-            members = await self._cluster.list_members()
-            own = next((member for member in members if member.peer_url == self._peer_url), None)
-            if own is None:
-                raise StaleDiskError("etcd's membership list has no entry for this node")
+            own = await self._check_own_member()
             if not own.is_learner:
                 return True
-            # A new etcd takes its ID from any peer's list, which may still hold the removed member.
-            if await asyncio.to_thread(is_log_of_other_member, self.directory, int(own.member_id)):
-                raise StaleDiskError("etcd started with the ID of a removed member")
             try:
                 await self._cluster.promote_learner(own)
             except UnavailableError:

@@ -62,19 +62,7 @@ A large cell first scans the leaves within a fraction of the squared bound. The 
 | 0.02 | 39 / 112 | 12,000 / 41,000 | 100 / 135 |
 | 0.003 | 38 / 114 | 6,600 / 36,000 | 98 / 141 |
 
-The first pass runs in storage order under a loose bound, so it should be short. 0.005 is used.
+The first pass runs in storage order under a loose bound, so it should be short. 0.005 was chosen.
 
-## Limits that remain
-
-- `clustered` reads about 30 MB per part in pieces of 1-8 KB. The profile is flat: leaf scans 14%,
-  center scan 14%, projections 15%, seeds 10%, verification 10%, refinement 14% (4 shards).
-- `overlapping` misses 200x. Its 40 defective patches are farther from the bank than its
-  components are from each other, so no box or plane prunes for them: they scan every head, half of
-  the leaves in full, and 2-3M residual codes. Profile: head scans 33%, full scans 22%, refinement
-  21%, leaf selection 12%, planes 5%, verification 5%.
-- `diffuse` and tile are bound by head scans (40%) and full scans (25-35%), on 45-60% of the leaves.
-- Unprunable data runs at 85% or more of the int8 peak. That peak is 4 times the float32 peak, so
-  6x is out of reach against a flat scan that is itself near its peak. The prototype's 6x was
-  measured against a scan at half that speed.
-- Not tried: a 16-axis first filter, planes for added segments, 4-bit leaf codes for isotropic data
-  (estimated to lose its gain to 200 more verifications per patch).
+[search-stages.md](search-stages.md) continues from here: it replaces the head filter, removes the
+first pass, and gives the limits that remain.

@@ -71,6 +71,7 @@ def main():
                 store.directory, publisher._part_type, publisher.head, version, copies, (), (), 0, 4
             )
     scores.clear()
+    store.extend_history(publisher.head)
     for _ in range(3):
         measure_version()
 

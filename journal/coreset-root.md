@@ -69,3 +69,28 @@ As one first build:
 - Low-dimensional data is the weak case. In the plane, the ratio rises with depth to 1.049 at
   capacity 900, and with age to 1.024. The likely cause, not tested, is that swaps pack the rows more
   tightly than greedy does, which the certificate cannot see.
+- I later tried to lower that with other eviction rules, on 256 leaves of 900 in the plane. Over four
+  seeds, the default gave 0.969 to 1.044, evicting the endpoint that leaves the smaller hole 0.972
+  to 1.041, the later endpoint 0.973 to 1.047, and the one that covers more 1.022 to 1.086. The seed
+  matters more than the rule, and the benchmark's seed is the worst of the four.
+
+## Plan the evictions before the insertions
+
+A fleet run published 720,000 new rows only after 422 s, most of it in the root at 1.3 of 4 cores.
+Each round selected farthest-first among all vectors beyond `(1 + epsilon) s`, and then kept the
+prefix for which it found evictions. A few remaining close pairs keep `s` low for ten rounds, so
+every round ordered nearly the whole input and discarded most of it.
+
+A round now pairs the sorted candidate distances with the sorted pair distances first. Their
+crossing gives the selection its count and threshold, and only candidates above it are rescored.
+For 360,000 clustered rows into a 1M-row bank of radius 0, on 4 threads of a loaded machine:
+
+| | CPU s of the draft | CPU s of the repair's main thread | Rescored | Radius |
+| --- | --- | --- | --- | --- |
+| Select, then evict | 279 | 100 | 2.37M | 0.46296 |
+| Evict, then select | 97 | 27 | 1.38M | 0.46289 |
+
+A profile of versions with 4,000 new rows then showed a quarter of the draft in the exact separation
+of each round, mostly for opening blobs, and 7% in set differences of all row IDs. Rounds now use the
+lower bound on `s`, and the changes come from the slots. The machine's load varied more between runs
+than these changes gained, so I have no figure for them; such a version takes about 2 CPU-seconds.

@@ -2,8 +2,8 @@
 
 **Targets.** Radius over all raw patches at most 1.25 times pooled greedy at any version of a full
 bank, and 1.05 once settled, with at most 10% of the patches uploaded. The filter and recheck alone
-missed the first on three of five workloads; witnesses close the gap. docs/station.md has the current
-table.
+missed the first on three of five workloads; witnesses meet it on all five at capacity 4,000, and
+miss it in 2 of 58 rounds at 16,000. docs/station.md has the current table.
 
 ## Filter and recheck
 
@@ -101,6 +101,16 @@ Through the cluster, worst / median / uploaded in the last 20 rounds:
 | --- | --- | --- | --- | --- | --- |
 | Before | 1.60 / 1.30 / 3.0% | 1.40 / 1.17 / 3.9% | 1.24 / 1.10 / 3.9% | 1.04 / 1.02 / 4.1% | 1.45 / 1.17 / 5.9% |
 | Witnesses | 1.24 / 1.08 / 7.4% | 1.17 / 1.09 / 3.8% | 1.15 / 1.07 / 4.0% | 1.04 / 1.01 / 4.2% | 1.24 / 1.11 / 6.4% |
+
+Two seeds that played no part in choosing the constants gave 1.22 and 1.24 on `clustered` (6.7 and
+7.4%), and 1.23 and 1.22 on tile (6.1 and 6.8%).
+
+**The remaining miss.** At four times the capacity and input, `clustered` gives 1.38 / 1.13 / 4.8%,
+with 2 of 58 rounds above 1.25. A simulation of that run's first 30 rounds also had two peaks, 1.28
+and 1.33, and in both one version evicted both rows of a patch. A larger bank evicts more rows a
+version, so expect more of these at 2M rows, which was not measured. The next steps would be a third
+nearest row, which needs two exclusions in the search, or spending the unused 5% on a lower accepted
+risk: 1.22 in place of 1.25, without the rule for patches beyond 1.5, removed the peak of 1.33.
 
 **Costs.** Each approved patch is searched twice and takes 13 more bytes. Over all 60 rounds, uploads
 rise from 13 to 22% on `clustered` and from 19 to 33% on tile. On `clustered` they fall below 10% at

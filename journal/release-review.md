@@ -44,16 +44,25 @@ resent only after errors that precede the proposal; and the station's database u
 
 ## Versions
 
-The suite ran with every dependency at its lower bound. Three bounds were false.
+The suite ran with every dependency at its lower bound. Four bounds were false.
 
 | Bound | Symptom | Now |
 | --- | --- | --- |
 | aiohttp 3.12 | The server does not import: no `web.RequestKey` | 3.14 |
-| uvloop 0.21 | A cancelled connect closes its descriptor twice. Hedging cancels connects: blob writes failed with EBADF, and a node exited. Only the fault campaigns showed it. | 0.23 |
+| uvloop 0.21 | A cancelled connect closes its descriptor twice. Hedging cancels connects: blob writes failed with EBADF, and a node exited. | 0.24 |
+| msgspec 0.19 | SIGSEGV when two threads first decode one type, 3 times in one run. A small script reproduces it up to 0.22. | 0.23 |
 | Rich 13 | An empty line before each error message | 14.3 |
 
-With msgspec 0.19 the product works, but the test that regenerates `openapi.json` fails, because
-`anyOf` has another order.
+- A reproducer of the cancelled connect passed on uvloop 0.23, so that was the first new bound. A test
+  then failed in the same way. With etcd restarting in a loop, `strace` counted 30 `close` calls with
+  EBADF in about 450 starts on 0.23, and none in about 1,950 on 0.24.
+- The msgspec crash looked like an etcd cluster without a leader, because the dead node logged
+  nothing. Nodes now enable `faulthandler`.
+- The metadata tests pass with etcd 3.5.16 and 3.5.30. The latter exits at once under a removed
+  member ID, before the periodic ID check ran: the test of that check needed up to 52 restarts in 16
+  runs. The check now also follows an exit, and 8 runs needed at most 1. etcd 3.6 was not available.
+- Python 3.14 with NumPy 2.5 showed no incompatibility. That run omitted the fault campaigns, the
+  membership tests with real nodes and the older instruction paths.
 
 ## Maintenance
 

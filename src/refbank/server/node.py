@@ -122,6 +122,7 @@ class Node:
             core_count=self.scoring.executor.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
+            is_starting=not self._has_kernels,
         )
 
     async def _compile_kernels(self) -> None:

@@ -57,6 +57,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     core_count: int
     shard_memory_bytes: int
     loaded: dict[str, LoadedShards]
+    is_starting: bool = False  # it is compiling or loading its kernels
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -50,6 +50,11 @@ class Archives:
     def list_opened(self) -> list[Archive]:
         return list(self._archives.values())
 
+    def list_cached_names(self) -> list[str]:
+        """Return the part types of other groups that have a directory on this node."""
+        names = self._coordinator.catalog.part_types.keys() - self.list_stored_names()
+        return [name for name in names if (self._directory / name).exists()]
+
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""
         group, part_types = (

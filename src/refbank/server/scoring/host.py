@@ -3,19 +3,21 @@
 from __future__ import annotations
 
 import asyncio
-import functools
 import time
+from collections.abc import Collection, Mapping
 
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
-from refbank.server.concurrency import SingleFlight
+from refbank.server.concurrency import start_background_task
 from refbank.server.ledger.archives import Archives
 from refbank.server.scoring.placement import Placement, StageRequest
+from refbank.server.scoring.planning import Demand
 from refbank.server.scoring.replica import BankReplica
 
 # A shard is served until its new replicas have had it this long, which outlasts clients' routes.
 _HANDOVER_SECONDS = 25.0
 _UNROUTED_SECONDS = 12.0  # the last part of that time, in which new routes omit this node
+_HANDOVER_OVERCOMMIT = 1.25  # of the memory budget, for assigned and surplus shards together
 _MIN_FAILURE_SECONDS = 5.0  # a shorter failure is not worth moving shards
 _FAILURE_EXPIRY_SECONDS = 30.0  # a node that no longer tries is then assigned shards again
 
@@ -53,10 +55,11 @@ class ShardHost:
         self._catalog, self._peers, self._placement = catalog, peers, placement
         self._archives, self._thread_count = archives, thread_count
         self.replicas: dict[str, BankReplica] = {}
-        self._updates = SingleFlight()
         self._load_failures = LoadFailures()
         self._surplus_since: dict[str, float] = {}
         self._assigned: dict[str, tuple[int, ...]] = {}
+        self._loading: dict[str, set[int]] = {}  # the shards of each running update
+        self._has_plan = self._lacks_memory = False
 
     @property
     def can_load(self) -> bool:
@@ -96,43 +99,75 @@ class ShardHost:
         await replica.load_version(request.digest, {*request.shards, *served_shards})
 
     async def delete_cached_blobs(self) -> None:
-        for archive in self._archives.list_opened():
-            if not archive.is_in_group:
-                await (await self.open_replica(archive.name)).delete_cached_blobs()
+        """Spare the blobs of unfinished loads, unless the disk is full."""
+        state = self._peers.get_state(self._peers.member)
+        for name in await asyncio.to_thread(self._archives.list_cached_names):
+            if self._has_plan and not (name in self._loading and state and state.can_write):
+                await (await self.open_replica(name)).delete_cached_blobs()
+
+    def _list_held_shards(self, name: str) -> set[int]:
+        replica = self.replicas.get(name)
+        current = replica.current.shards if replica and replica.current else ()
+        return {*self._loading.get(name, ()), *current}
+
+    def _has_memory_for(self, name: str, shards: set[int]) -> bool:
+        """Shards of earlier plans stay until their handover, so the plan alone is no bound."""
+        if shards <= self._list_held_shards(name):
+            return True
+        held = {key: self._list_held_shards(key) for key in {*self.replicas, *self._loading}}
+        state = self._peers.get_state(self._peers.member)
+        limit_bytes = _HANDOVER_OVERCOMMIT * state.shard_memory_bytes if state else 0
+        limit_bytes = max(limit_bytes, self._estimate_bytes(self._assigned))
+        return self._estimate_bytes(held | {name: shards}) <= limit_bytes
+
+    def _estimate_bytes(self, shards: Mapping[str, Collection[int]]) -> int:
+        return sum(
+            Demand(self._catalog.part_types[name], head.row_count, 0).shard_bytes
+            * len(shards[name])
+            for name, head in self._catalog.heads.items()
+            if name in shards
+        )
 
     async def _follow_head(self, name: str) -> None:
         started_at = time.monotonic()
         try:
             replica = await self.open_replica(name)
-            await replica.follow_head(self._catalog.heads[name], self._list_served_shards(name))
+            await replica.follow_head(self._catalog.heads[name], self._loading[name])
             self._load_failures.record_success(name)
         except Exception:
             self._load_failures.record_failure(name, started_at, time.monotonic())
             await asyncio.sleep(1.0)
             raise
+        finally:
+            del self._loading[name]
 
     async def update_shards(self) -> None:
         own = self._peers.member
         state = self._peers.get_state(own)
         if state is None or not state.can_score:
             return
-        plan = self._placement.get_own_plan()
+        plan, self._has_plan = self._placement.get_own_plan(), True
         self._assigned = {name: shards[own] for name, shards in plan.items() if own in shards}
         for name, replica in self.replicas.items():
             assigned = self._assigned.get(name, ())
-            has_surplus = replica.current is not None and replica.current.shards.keys() - assigned
-            if has_surplus and (name not in plan or self._placement.is_loaded(name, plan[name])):
+            surplus = replica.current.shards.keys() - assigned if replica.current else set()
+            if surplus and (name not in plan or self._placement.is_loaded(name, plan[name])):
                 self._surplus_since.setdefault(name, time.monotonic())
             else:
                 self._surplus_since.pop(name, None)
-            if self._get_surplus_seconds(name) > _HANDOVER_SECONDS:
+            if self._get_surplus_seconds(name) > _HANDOVER_SECONDS or (
+                self._lacks_memory
+                and self._placement.is_served_elsewhere(name, surplus, plan.get(name, {}))
+            ):
                 replica.release_shards(assigned)
+        self._lacks_memory = False
         for name, head in self._catalog.heads.items():
-            if shards := self._list_served_shards(name):
-                if name in self.replicas:
-                    self.replicas[name].adopt_head(head, shards)
-                self._updates.start_task(
-                    f"load of {name}", functools.partial(self._follow_head, name)
-                )
+            if not self._has_memory_for(name, shards := self._list_served_shards(name)):
+                shards, self._lacks_memory = self._list_held_shards(name), True
+            if shards and name in self.replicas:
+                self.replicas[name].adopt_head(head, shards)
+            if shards and name not in self._loading:
+                self._loading[name] = shards
+                start_background_task(self._follow_head(name), f"load of {name}")
         for replica in self.replicas.values():
             replica.unload_unused_versions()

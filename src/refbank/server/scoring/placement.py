@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 from collections.abc import Collection
 
 import msgspec
@@ -11,7 +12,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Catalog
-from refbank.server.cluster.peers import Peers
+from refbank.server.cluster.peers import Peers, rank_members
 from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
 
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
@@ -39,7 +40,8 @@ class Placement:
             if member_pool == pool
             and member not in excluded
             and (state := self._peers.get_state(member))
-            and state.can_score
+            # When many nodes start together, the first one must not be assigned every bank.
+            and (state.can_score or state.is_starting)
         }
         # A node that cannot load new versions serves its old ones until others have taken over.
         loading = {member: state for member, state in states.items() if state.can_load}
@@ -97,6 +99,26 @@ class Placement:
             if loaded is None or not set(shards) <= set(loaded.shards):
                 return False
         return bool(assignment)
+
+    def is_served_elsewhere(
+        self, name: str, shards: Collection[int], assignment: Assignment
+    ) -> bool:
+        """Return whether nodes that rank before this one serve `shards`.
+
+        The order is total, so the last holders of a shard never all get True.
+        """
+        own, pools = self._peers.member, self.get_pools()
+        members = rank_members((m for m in pools if pools[m] == pools.get(own)), name)
+        members.sort(key=lambda member: member not in assignment)
+        remaining = set(shards)
+        for member in itertools.takewhile(lambda member: member != own, members):
+            if (
+                (state := self._peers.get_state(member))
+                and state.can_score
+                and name in state.loaded
+            ):
+                remaining.difference_update(state.loaded[name].shards)
+        return not remaining
 
     def list_replicas(self, name: str) -> tuple[Replica, ...]:
         return tuple(

@@ -19,6 +19,8 @@ _MAX_UTILIZATION = 0.2
 _MIN_UTILIZATION = 0.05  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, by default half of its memory.
 _MAX_OVERCOMMIT = 1.6
+# Added replicas that are not loaded yet. Each finished load can move the others.
+_MAX_PENDING_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -51,13 +53,16 @@ class _Planner:
     def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
+        self._holders = {
+            d.name: {h.member for h in hosts if d.name in h.loaded_counts} for d in demands
+        }
         self._used_bytes: Counter[Member] = Counter()
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
         # Loaded replicas keep their memory. Otherwise those of a lost node would displace them.
         self._reserved_bytes: dict[Member, dict[str, int]] = {member: {} for member in self._hosts}
         for demand in demands:
             name = demand.name
-            holders = rank_members((h.member for h in hosts if name in h.loaded_counts), name)
+            holders = rank_members(self._holders[name], name)
             for member in holders[: demand.part_type.settings.replica_count]:
                 shard_count = self._hosts[member].loaded_counts[name]
                 self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
@@ -133,9 +138,14 @@ class _Planner:
         """While a node is too busy, replicate the part type that takes the most of it."""
         demands = [demand for demand in self._demands if demand.core_count]
         utilizations = self._compute_utilizations()
+        pending_count = 0
         while demands:
             demand = max(demands, key=self._get_cores_per_replica)
-            if self._add_replica_if_busy(demand, utilizations):
+            previous = set(self.plan[demand.name])
+            if self._add_replica_if_busy(demand, utilizations, pending_count < _MAX_PENDING_COUNT):
+                pending_count += (
+                    not self.plan[demand.name].keys() - previous <= self._holders[demand.name]
+                )
                 utilizations = self._compute_utilizations()
             else:
                 demands.remove(demand)
@@ -143,7 +153,9 @@ class _Planner:
     def _get_cores_per_replica(self, demand: Demand) -> float:
         return self._get_cores_per_shard(demand) * demand.part_type.shard_count
 
-    def _add_replica_if_busy(self, demand: Demand, utilizations: Mapping[Member, float]) -> bool:
+    def _add_replica_if_busy(
+        self, demand: Demand, utilizations: Mapping[Member, float], may_load: bool
+    ) -> bool:
         assignment, cores = self.plan[demand.name], self._get_cores_per_replica(demand)
         relieved = [m for m in assignment if cores / self._hosts[m].core_count > _MIN_UTILIZATION]
         highest = max((utilizations[member] for member in relieved), default=0.0)
@@ -154,9 +166,9 @@ class _Planner:
             member: utilizations[member] + added_cores / self._hosts[member].core_count
             for member in self._rankings[demand.name]
         }
-        holders = {m for m, host in self._hosts.items() if demand.name in host.loaded_counts}
+        holders = self._holders[demand.name]
         members = sorted(
-            (member for member in expected if member in holders or expected[member] < highest),
+            (m for m in expected if m in holders or (may_load and expected[m] < highest)),
             key=lambda member: (member not in holders, max(expected[member], _MAX_UTILIZATION)),
         )
         return self.place_replica(demand, members)

@@ -1,0 +1,94 @@
+"""Placement and loading with simulated replicas: 12 banks, and room for 4 on each of 8 nodes."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+
+from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import NodeState
+from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.placement import Placement
+from refbank.server.scoring.planning import Demand
+from refbank.server.scoring.replica import BankReplica, LoadedVersion
+
+MEMBERS = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(8)]
+NAMES = [f"p{index}" for index in range(12)]
+
+
+class InstantReplica(BankReplica):
+    async def follow_head(self, head, shards):
+        self.current = LoadedVersion(head, dict.fromkeys(shards))
+
+
+class SimulatedCluster:
+    def __init__(self, directory):
+        catalog = Catalog(directory / "catalog", MEMBERS)
+        for name in NAMES:
+            part_type = catalog.part_types[name] = PartType(
+                name=name,
+                dimension=8,
+                capacity=1024,
+                extractor_id=None,
+                epsilon=0.01,
+                shard_count=1,
+                group="main",
+            )
+            catalog.heads[name] = SimpleNamespace(version=1, digest="", row_count=1024)
+        self._memory_bytes = 4 * Demand(part_type, 1024, 0).shard_bytes
+        self.ready, self.starting, self.hosts = [], [], {}
+        for member in MEMBERS:
+            peers = Mock(member=member, get_state=self.get_state)
+            host = self.hosts[member] = ShardHost(
+                catalog, peers, Placement(catalog, peers), AsyncMock(), 1
+            )
+            archive = Mock(store=Mock(directory=directory))
+            host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
+
+    def get_state(self, member):
+        if member not in self.ready + self.starting:
+            return None
+        fields = {field.name: 1 for field in msgspec.structs.fields(NodeState)}
+        fields["can_score"], fields["is_starting"] = member in self.ready, member not in self.ready
+        fields["shard_memory_bytes"] = self._memory_bytes
+        return NodeState(**fields | {"loaded": self.hosts[member].list_loaded_shards()})
+
+    def update_shards(self):
+        async def update_hosts():
+            for member in self.ready:
+                await self.hosts[member].update_shards()
+            await asyncio.sleep(0)
+
+        asyncio.run(update_hosts())
+
+    def list_held_names(self, member):
+        return [name for name, replica in self.hosts[member].replicas.items() if replica.current]
+
+
+@pytest.fixture
+def simulated_cluster(tmp_path):
+    return SimulatedCluster(tmp_path)
+
+
+def test_nodes_that_start_together_load_only_their_final_replicas(simulated_cluster):
+    simulated_cluster.starting = MEMBERS
+    for member in MEMBERS:
+        simulated_cluster.ready.append(member)
+        simulated_cluster.update_shards()
+    held_names = [name for m in MEMBERS for name in simulated_cluster.list_held_names(m)]
+    assert sorted(held_names) == sorted(2 * NAMES)
+
+
+def test_staggered_start_bounds_memory_and_never_drops_a_last_replica(simulated_cluster):
+    served_names = set()
+    for member in MEMBERS:
+        simulated_cluster.ready.append(member)
+        for _ in range(3):
+            simulated_cluster.update_shards()
+            held_names = list(map(simulated_cluster.list_held_names, MEMBERS))
+            assert max(map(len, held_names)) <= 6
+            assert served_names <= (served_names := set().union(*held_names))
+    assert served_names == set(NAMES)

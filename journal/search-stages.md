@@ -39,6 +39,10 @@ stopped paying, and removing it simplified the kernel.
 Full rank fits the memory budget only without planes. Together with a least rank of 32, it also
 replaced the identity basis on tile features mapped to 64 and 128 dimensions: 0.76x and 0.70x.
 
+One shard of a merged tile bank has an estimated plane survival of 0.23, above the limit of 0.2.
+Planes for it took 1.04x the time while boxes were still tested behind them, and 0.86x afterwards
+(verdict mode: 0.59x). The limit is now 0.35.
+
 ## Tried and dropped
 
 | Change | Result |
@@ -47,7 +51,6 @@ replaced the identity basis on tile features mapped to 64 and 128 dimensions: 0.
 | 2, 4 or 8 anchors for the planes | 2-7% fewer scans; 1.02x, 1.04x, 1.15x on `overlapping` (2M) |
 | Twice the k-means sample and iterations | 0.95x on `overlapping`, 1.00x on tile, for up to 1.5x the build time |
 | Prefetch as many stages as the previous leaves used | 1.00x |
-| Planes up to a survival of 0.4 | 1.04x on merged tile |
 
 ## Limits
 

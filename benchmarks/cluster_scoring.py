@@ -154,7 +154,7 @@ def main():
     add_bank_options(parser)
     parser.add_argument("--part-type-count", type=int, default=2)
     parser.add_argument("--cores-per-node", type=int, default=2)
-    parser.add_argument("--phases", nargs="+", choices=PHASE_NAMES, default=PHASE_NAMES)
+    parser.add_argument("--phases", nargs="*", choices=PHASE_NAMES, default=PHASE_NAMES)
     options = parser.parse_args()
     cores, size = sorted(os.sched_getaffinity(0)), options.cores_per_node
     server_core_count = CLUSTER_SIZE * size

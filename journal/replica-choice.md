@@ -60,3 +60,12 @@ another. The two parts of the last row were not measured apart.
 
 The lag stays in the backlog because a fast search leaves the event loop as the bottleneck. The
 search queue is then never full, and parts wait in the sockets, where nothing counts them.
+
+On the idle machine, with 1M rows, alternating c0b1f03 (which already pools connections) and cb091c5
+(the other changes):
+
+| | Before | After |
+| --- | --- | --- |
+| Peak, parts/s | 774, 1,139, 1,146 | 1,214, 1,200, 1,220 |
+| Served at twice the peak | 801, 848, 778 | 1,193, 1,303, 1,255 |
+| Median refusal, ms | 828, 1,594, 1,754 | 9, 8, 8 |

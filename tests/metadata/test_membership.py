@@ -84,6 +84,18 @@ async def test_unsafe_changes_are_refused(create_cluster, metadata):
             await node.admission.remove_member(node.config.node_id)
 
 
+async def test_removal_can_be_retried_while_the_majority_is_down(create_cluster):
+    async with create_cluster(3, "sqlite") as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, removed = cluster.nodes
+        await cluster.kill(other, removed)
+        with pytest.raises(UnavailableError, match="1 of 2 are up"):
+            await node.admission.remove_member(removed.config.node_id)
+        await cluster.start(other)
+        await remove_node(cluster, node, removed)
+        assert [member.node_id for member in cluster.members] == ["node-0", "node-1"]
+
+
 async def test_interrupted_removal_completes_and_the_node_stays_out(create_cluster, monkeypatch):
     monkeypatch.setattr(admission, "_RECONCILIATION_INTERVAL_SECONDS", 0.5)
     async with create_cluster(3) as cluster:

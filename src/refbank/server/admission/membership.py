@@ -161,11 +161,14 @@ class Membership:
                 for key, record in seen.records.items()
                 if key.startswith(keys.PART_TYPES)
             )
-            admitted_ids = await self._find_admitted_ids(remaining, removed)
+            admitted_ids = await self._find_admitted_ids(members, removed)
             for name, node_ids in _list_quorum_sets(remaining, removed).items():
                 is_needed = is_group_used or not name.startswith("group=")
                 if is_needed and not _has_majority(node_ids, admitted_ids):
-                    raise ConflictError(
+                    # If the majority is missing anyway, as during a restart, a retry can succeed.
+                    has_quorum = _has_majority(node_ids | {node_id}, admitted_ids)
+                    error_type = ConflictError if has_quorum else UnavailableError
+                    raise error_type(
                         f"removing node {node_id} would leave {name} without a majority: "
                         f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
                     )

@@ -1,0 +1,115 @@
+"""Opens the data that each release wrote with scripts/generate_fixture.py.
+
+A failure means that a stored format has changed. Keep reading the old one; never regenerate the
+archive of a published release.
+"""
+
+import asyncio
+import json
+import re
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from refbank import Station
+from refbank.banks.shards import load_shard
+from refbank.banks.store import PartTypeStore
+from refbank.files import write_checked_file
+from refbank.server.cluster import keys
+from refbank.storage.sqlite_store import SqliteStore
+from refbank.testing import LocalCluster
+
+RELEASES = ["0.1.0"]
+
+
+@pytest.fixture(params=RELEASES)
+def directory(request, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # since Python 3.11.4
+        archive.extractall(tmp_path / "fixture")
+    return tmp_path / "fixture"
+
+
+@pytest.fixture
+def expected(directory):
+    return json.loads((directory / "expected.json").read_bytes())
+
+
+@pytest.fixture
+def stored_cluster(directory, tmp_path):
+    """A cluster with the stored data, new keys and a free port. It is not yet running."""
+    cluster = LocalCluster(tmp_path / "cluster", 1)
+    paths = {"data_directory": directory / "node", "sqlite_file": directory / "metadata.sqlite"}
+    cluster.directory.update_node_config(cluster.members[0].node_id, paths)
+
+    async def update_member_url():
+        store = SqliteStore(paths["sqlite_file"])
+        members = msgspec.json.encode(cluster.members)
+        await store.transact(puts={keys.MEMBERS: members, keys.CATALOG_CHANGED: b"1"})
+        await store.close()
+
+    asyncio.run(update_member_url())
+    yield cluster
+    cluster.close()
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "refbank", *arguments]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def check_bank(cluster, expected):
+    client, receipt = cluster.create_client(), expected["first_receipt"]
+    result = client.score_patches("panel", expected["patches"], version=expected["version"])
+    assert result.digest == expected["digest"]
+    np.testing.assert_allclose(result.distances, expected["distances"], rtol=1e-6)
+    record = client.get_contribution("panel", receipt["contribution_id"])
+    assert (record.version, record.receipt.digest) == (1, receipt["digest"])
+    assert client.export_vectors("panel", 1).shape == (200, 8)
+    verification = run_command("verify", "panel", "--config", cluster.client_config_path)
+    assert verification.returncode == 0, verification
+
+
+def test_shards_and_history_load_without_being_recomputed(directory, expected):
+    store = PartTypeStore(directory / "node" / "part-types" / "panel")
+    assert store.history.get_head() == (expected["version"], expected["digest"])
+    manifest = store.read_manifest(expected["digest"])
+    assert any(layout.deltas for layout in manifest.shards)
+    assert sum(load_shard(store.blobs, layout).index.row_count for layout in manifest.shards) == 200
+
+
+def test_node_and_station_continue(stored_cluster, directory, expected):
+    options = {"station_id": "s1", "state_directory": directory / "station"}
+    with stored_cluster, Station(stored_cluster.create_client(), "panel", **options) as station:
+        check_bank(stored_cluster, expected)
+        state = station.get_state()
+        for name in ("patch_count", "unsent_contribution_count", "quarantined_batch_ids"):
+            assert getattr(state, name) == expected["station_state"][name]
+        verdict = station.inspect_part(expected["patches"], timeout_seconds=60)
+        assert (verdict.version, verdict.threshold) == (expected["version"], expected["threshold"])
+
+        client = stored_cluster.create_client()
+        assert client.wait_until_published(station.sync_contributions()[0]) == verdict.version + 1
+        assert client.score_patches("panel", expected["unsent_patches"]).distances.tolist() == [0]
+
+
+def test_backup_is_restored(directory, expected, tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        result = run_command(
+            "restore", directory / "backup", "--config", cluster.client_config_path
+        )
+        assert result.returncode == 0, result
+        check_bank(cluster, expected)
+
+
+@pytest.mark.parametrize("file_name", ["catalog", "progress"])
+def test_node_refuses_to_start_on_a_later_format(stored_cluster, directory, file_name):
+    write_checked_file(directory / "node" / file_name, b'{"format_version": 99}')
+    result = run_command("node", "--config", stored_cluster.get_config_path(0))
+    assert result.returncode == 1
+    assert re.fullmatch(f"error: .*{file_name} has format_version=99.*\n", result.stderr)

@@ -31,3 +31,33 @@ A new node still takes over the banks that rank it first, because it has free me
 The plan runs on the event loop. Skipping the sort when the first candidate fits, and recomputing
 utilizations only after a change, cut a plan from 13 to 4 ms at today's size, and from 280 to 140 ms
 for 150 nodes and 100 part types. At that size it belongs in a thread.
+
+## A restart of all nodes ran them out of memory
+
+To upgrade the fleet between two runs, I restarted all 28 scoring nodes together, and the storage
+nodes a minute later. Within minutes each had begun to fetch 12 to 25 of the 30 banks, disks were
+full, and the kernel had killed 19 nodes. No local test had shown it, because there every bank fits
+on every node.
+
+I had assumed that a plan within the memory budget keeps a node within it. But the nodes finished
+compiling one by one, each changed the plan, and a node keeps a bank until its new replicas have it.
+It therefore held the union of many plans. The changes:
+
+- A node that is still starting counts in the plan, so the first ready one gets only its own share.
+- A node starts no load that would take it above 1.25 times its budget. I tried 1.6 first, and two
+  nodes still died, though a programming error in that attempt disabled the next rule.
+- A node that is blocked drops surplus banks at once, if a node that ranks before it serves them.
+- At most 4 added replicas are pending. In a simulation of overload with loads of 5 to 25 s, that
+  took 84 loads instead of 96 to reach 81 replicas from empty nodes, and 108 instead of 135 from
+  random ones. At normal load it took 69 instead of 68, and 117 instead of 99.
+- Caches of part types that a restarted node never opened are now deleted too.
+
+With all of them, a restart of every node had two replicas of each bank after about 30 s, and the
+largest node that I sampled used 11 GB. The kernels were cached in that restart, so it was milder
+than the first; `tests/server/test_shard_host.py` covers the slow start.
+
+That was not enough. In the failure run, a node with four banks loaded rewritten versions beside the
+old ones, ran down to 0.2 GB and died; two others came within 0.5 GB. The estimate counts neither
+drafts nor superseded versions. Rather than estimate those too, each load now checks the machine's
+available memory, unloads superseded versions if it is short, and otherwise fails and is retried.
+Only local tests cover this.

@@ -1,0 +1,76 @@
+# The fleet's bottleneck as it moved
+
+The current figures and the machines are in [the fleet's page](../docs/fleet.md). Separate machines
+were scarce, so each figure is from one run, and several changes often share a run.
+
+| Full fleet | p50 | p99 | Server cores | Freshness p99 |
+| --- | --- | --- | --- | --- |
+| First run: 45 storage machines of 4 cores, 12 load machines | 48 ms | 240 ms | 28.7 | 422 s |
+| Second run: 30 storage machines of 5 or 8 cores, 20 load machines | 25 ms | 78 ms | 20.9 | 181 s |
+
+Neither run refused a part. Search changes cut the scoring nodes from 20.8 to 15.8 cores; the rest
+came from cheaper merges and fewer storage nodes, which use about 0.05 cores each when idle.
+
+## 1. Placement
+
+Rising load moved banks between busy nodes. See [placement](fleet-placement.md).
+
+## 2. The simulator
+
+Even idle part types had a p99 above 100 ms, while their nodes reported about 30. I suspected the
+hosts' stolen time, then TCP's pacing. `benchmarks/network_floor.py` sends the same schedule with
+plain TCP and no search. Its p99, over 12 load machines:
+
+| | p99 |
+| --- | --- |
+| The 6 stations of a line on one load machine | 113 to 341 ms |
+| A line spread over 6 machines | 28 to 66 ms |
+| The same, at a third of the rate | 28 to 52 ms |
+| The same at the full rate, with CUBIC instead of BBR | 35 to 71 ms |
+
+So the tail was 5 MB leaving one machine at once. Real stations have a link each, and the simulator
+now spreads a line. This changed the measurement, not the product; the nodes see the same bursts.
+
+## 3. The root of the busiest merge
+
+180 uploads to one part type took 290 s at the root, on 1.3 of 4 cores. Each repair round ran the
+greedy selection over all uncovered vectors and then discarded most of it. With that fixed, and on 8
+cores, the root takes 102 s. The tree takes 16 s, and the two copies of the rewritten bank, to the
+group and then to the replicas, 25 s each. I did not overlap those two: the replicas would then all
+fetch from the merging node alone.
+
+## 4. Hedges past the peak
+
+Eight 2-core nodes served 479 of 479 parts/s, 523 of 575, and then 13% of what was offered. An
+attempt that timed out never raised the client's latency estimate, so each part went to every
+replica. I made further hedges back off, and thought that this was the whole cause. It was not: on
+4-core nodes, 864 stations then got no answer at all.
+
+## 5. TLS handshakes
+
+In that state the nodes received 8 MB/s in all, and each event loop used a full core. Every hedge and
+timeout closed a connection, and a new one cost the node 3.6 ms. Stations also connected to all 8
+replicas in their first seconds, and asked a random node for each route.
+
+| 8 nodes, all stations starting together | 384 stations: p99 | 528: served, p99 | 672: served | 864: served |
+| --- | --- | --- | --- | --- |
+| Hedges back off | 643 ms | 98.5%, a miss | 72% | 0% |
+| Also: cancelled requests keep their connections; routes come from one node | 858 ms | 99.4%, 4.0 s | 86% | 19% |
+| Also: a client prefers replicas that it has used | 109 ms | all but 3, 644 ms | 97% | 86% |
+
+The last two figures for 864 stations lack one of the six load machines. I expected the most from the
+second row, but the two lines of the third did more: they avoid handshakes instead of saving them.
+
+These runs precede the change that accepts connections faster and probes before a hedge, which was
+measured only on one machine and in the failure run.
+
+Not done: forcing X25519 would make a handshake 9 times cheaper on these machines, whose OpenSSL
+configuration prefers P-384. That choice belongs to the administrator, and a fixed group would also
+exclude newer ones. Disabling session tickets saved only 3%.
+
+## What is left
+
+- At the peak, a 4-core machine spends about 11 ms on a part in refbank and 6 ms in the network.
+- `overlapping` takes over 200 ms of CPU a part on these machines, several times its figure on one
+  idle machine. Reading both shards in one pass did not change that (9.6, then 10.4 cores for 48
+  parts/s). I did not find the cause; shared hosts and splitting a search over threads are candidates.

@@ -46,7 +46,7 @@ class SimulatedCluster:
                 catalog, peers, Placement(catalog, peers), AsyncMock(), 1
             )
             archive = Mock(store=Mock(directory=directory))
-            host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
+            host.replicas = {name: InstantReplica(archive, peers, None, 1) for name in NAMES}
 
     def get_state(self, member):
         if member not in self.ready + self.starting:

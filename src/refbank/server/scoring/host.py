@@ -10,6 +10,7 @@ from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.ledger.archives import Archives
+from refbank.server.scoring.memory import MemoryGuard
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import Demand
 from refbank.server.scoring.replica import BankReplica
@@ -55,6 +56,7 @@ class ShardHost:
         self._catalog, self._peers, self._placement = catalog, peers, placement
         self._archives, self._thread_count = archives, thread_count
         self.replicas: dict[str, BankReplica] = {}
+        self._memory = MemoryGuard(self._unload_superseded_versions)
         self._load_failures = LoadFailures()
         self._surplus_since: dict[str, float] = {}
         self._assigned: dict[str, tuple[int, ...]] = {}
@@ -68,8 +70,14 @@ class ShardHost:
     async def open_replica(self, name: str) -> BankReplica:
         archive = await self._archives.open_archive(name)
         if name not in self.replicas:
-            self.replicas[name] = BankReplica(archive, self._peers, self._thread_count)
+            self.replicas[name] = BankReplica(
+                archive, self._peers, self._memory, self._thread_count
+            )
         return self.replicas[name]
+
+    def _unload_superseded_versions(self) -> None:
+        for replica in self.replicas.values():
+            replica.unload_unused_versions(lacks_memory=True)
 
     def _get_surplus_seconds(self, name: str) -> float:
         now = time.monotonic()

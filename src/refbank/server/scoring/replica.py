@@ -22,6 +22,7 @@ from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
+from refbank.server.scoring.memory import MemoryGuard
 from refbank.server.scoring.threads import run_at_low_priority
 from refbank.storage.blobs import MissingBlobError
 
@@ -48,7 +49,10 @@ class LoadedVersion:
 
 
 class BankReplica:
-    def __init__(self, archive: Archive, peers: Peers, thread_count: int) -> None:
+    def __init__(
+        self, archive: Archive, peers: Peers, memory: MemoryGuard, thread_count: int
+    ) -> None:
+        self._memory = memory
         self.archive, self._peers, self._thread_count = archive, peers, thread_count
         self.current: LoadedVersion | None = None
         self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
@@ -110,19 +114,21 @@ class BankReplica:
             loaded = self._versions.get(digest) or LoadedVersion(manifest)
             trigger_failpoint("shard-before-load")
             for shard in set(shards) - loaded.shards.keys():
-                load = functools.partial(
-                    load_shard,
-                    archive.store.blobs,
-                    manifest.shards[shard],
-                    self._find_predecessor(manifest, shard),
-                )
-                loaded.shards[shard] = await archive.fetcher.run_with_blobs(
-                    functools.partial(run_at_low_priority, load)
-                )
+                load = functools.partial(self._load_shard, manifest, shard)
+                loaded.shards[shard] = await archive.fetcher.run_with_blobs(load)
             trigger_failpoint("shard-after-load")
             loaded.used_at = time.monotonic()
             self._versions[digest] = loaded
         return loaded
+
+    async def _load_shard(self, manifest: Manifest, shard: int) -> LoadedShard:
+        blobs, layout = self.archive.store.blobs, manifest.shards[shard]
+        predecessor = self._find_predecessor(manifest, shard)
+        shared_count = len(predecessor.layout.list_blobs()) if predecessor else 0
+        paths = map(blobs.get_path, layout.list_blobs()[shared_count:])
+        sizes = (path.stat().st_size for path in paths if path.exists())
+        with self._memory.reserve_bytes(await asyncio.to_thread(lambda: sum(sizes))):
+            return await run_at_low_priority(lambda: load_shard(blobs, layout, predecessor))
 
     def _find_predecessor(self, manifest: Manifest, shard: int) -> LoadedShard | None:
         """Return the loaded shard whose layout is the longest prefix of the manifest's."""
@@ -205,7 +211,7 @@ class BankReplica:
                 self.current = None
             self._peers.own_state_changed.notify()
 
-    def unload_unused_versions(self) -> None:
+    def unload_unused_versions(self, *, lacks_memory: bool = False) -> None:
         """A running query keeps its own references, so this never affects one."""
         pinned, now = self.archive.part_type.settings.pinned_versions, time.monotonic()
         current_version = self.current.manifest.version if self.current else 0
@@ -216,11 +222,11 @@ class BankReplica:
                 self.current and loaded.is_committed and version in pinned
             ):
                 continue
-            is_superseded_draft = not loaded.is_committed and version <= current_version
+            is_superseded = (lacks_memory or not loaded.is_committed) and version <= current_version
             is_unused = now - loaded.used_at > _UNUSED_SECONDS or not (
                 loaded.shards or loaded.rebuilt_index
             )
-            if is_superseded_draft or is_unused or kept_count >= RETAINED_VERSION_COUNT:
+            if is_superseded or is_unused or kept_count >= RETAINED_VERSION_COUNT:
                 del self._versions[digest]
             else:
                 kept_count += 1

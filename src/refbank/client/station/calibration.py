@@ -263,6 +263,8 @@ class Calibrator:
                     assert self._parts is not None
                     self._calibrate_on(self._parts, self._bank)
             except Exception as error:  # The thread must outlive any failure of one attempt.
+                if self._stopping.is_set():
+                    return
                 logger.warning("the recalibration failed, and the next part retries it: %r", error)
                 self._stopping.wait(_RETRY_DELAY_SECONDS)
             if self._stopping.is_set():

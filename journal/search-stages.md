@@ -52,6 +52,19 @@ Planes for it took 1.04x the time while boxes were still tested behind them, and
 | Twice the k-means sample and iterations | 0.95x on `overlapping`, 1.00x on tile, for up to 1.5x the build time |
 | Prefetch as many stages as the previous leaves used | 1.00x |
 
+## All changes of both entries together
+
+Against 5e80fee, on raw samples of 2M rows (`diffuse`: 1M):
+
+| | `clustered` | `overlapping` | `isotropic` | `diffuse` | tile |
+| --- | --- | --- | --- | --- | --- |
+| All distances | 0.80x | 0.78x | 0.98x | 0.85x | 0.80x |
+| Verdict mode | 0.66x | 0.74x | 0.99x | 0.55x | 0.75x |
+
+Separate runs of the table hide these gains, because the load and the seed's defects vary as much.
+5e80fee gave 987x, 102x, 139x, 23x and 23x with another seed and 6 parts. Two runs of the final
+kernels on the same tile parts gave 31x and 28x, with the verdict mode 5.4 and 4.7 times faster.
+
 ## Limits
 
 - **`overlapping` misses 200x.** A part makes 1.9M leaf scans with 5 G multiply-adds and reads 240
@@ -60,5 +73,12 @@ Planes for it took 1.04x the time while boxes were still tested behind them, and
   planes 8%, verification 5%. The planes already leave about as few leaves as the exact 16-axis
   bound. No bound prunes for the defective patches, which double a part's cost. Centering the codes
   on each group would tighten the bounds; it was not built.
+- **`isotropic` misses 150x.** Nothing prunes inside a component, and scans take 83% of the time.
+  Popular cells are bound by arithmetic (26 ms in all) and rare ones by memory (21-31 ms in all), so
+  the two overlap little.
+- **`diffuse` and tile are 6-15% short.** Scans take 70-80% of the time, at about half of the int8
+  peak. Added segments have no planes, so replacing a quarter of tile's rows costs 1.4x.
+- **Memory exceeds 1.3x at 128 dimensions and below.** Residual codes are padded to 128 elements, and
+  IDs and norms take about 36 bytes per row.
 - **Unprunable data misses 6x.** It needs all 410 G multiply-adds, and the int8 peak is 4 times the
   float32 peak. By estimate, the error of 4-bit codes passes most rows.

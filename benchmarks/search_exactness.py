@@ -1,31 +1,28 @@
-"""Compares the search with a float64 brute-force scan on a GPU, which shares no code with it.
+"""Compares the search with a float64 brute-force scan, which shares no code with it.
 
-Usage: python benchmarks/search_gpu_check.py (needs PyTorch with CUDA and 16 GB of GPU memory)
+Usage: python benchmarks/search_exactness.py
 """
 
 import os
 import secrets
 
 import numpy as np
-import torch
-from search_workloads import create_workload
+from search_workloads import create_workload, scan_with_numpy
 
 from refbank.search import ExactIndex, search_indexes
 from refbank.search.compiler import INSTRUCTION_SET
 from refbank.testing.mixture import PROFILES
 
 ROW_COUNT = 2_000_000
-PART_COUNT = 64
+PART_COUNT = 4
+WARM_UP_COUNT = 50_000  # Enough patches for shards to measure their clearances.
 THREAD_COUNT = len(os.sched_getaffinity(0))
 
 
-def scan_on_gpu(rows, patches):
-    rows, distances = torch.from_numpy(rows).cuda().double(), []
-    half_norms = rows.square().sum(dim=1) / 2
-    for block in torch.from_numpy(patches).cuda().double().split(256):
-        nearest = torch.addmm(half_norms, block, rows.T, alpha=-1).argmin(dim=1)
-        distances.append((rows[nearest] - block).norm(dim=1))
-    return torch.cat(distances).cpu().numpy()
+def scan_in_float64(rows, patches):
+    patches = patches.astype(np.float64)
+    half_norms = np.einsum("ij,ij->i", rows, rows, dtype=np.float64) / 2
+    return np.linalg.norm(rows[scan_with_numpy(rows, half_norms, patches)] - patches, axis=1)
 
 
 def build_updated_shard(rows, row_ids, patches):
@@ -43,13 +40,18 @@ def build_updated_shard(rows, row_ids, patches):
 def check_workload(name, seed):
     rows, parts = create_workload(name, ROW_COUNT, PART_COUNT, seed)
     patches = np.concatenate(parts)
-    expected = scan_on_gpu(rows, patches)
+    expected = scan_in_float64(rows, patches)
     halves = np.flatnonzero(rows[:, 0] < 0), np.flatnonzero(rows[:, 0] >= 0)
     layouts = {
         "one index": [ExactIndex.build(rows, thread_count=THREAD_COUNT)],
         "2 updated shards": [build_updated_shard(rows, ids, patches[::4]) for ids in halves],
     }
     for layout, indexes in layouts.items():
+        zeros = np.zeros(WARM_UP_COUNT)
+        distances, _ = search_indexes(
+            indexes, rows[:WARM_UP_COUNT], upper_bounds=zeros, thread_count=THREAD_COUNT
+        )
+        np.testing.assert_array_equal(distances, zeros)
         distances, _ = search_indexes(indexes, patches, thread_count=THREAD_COUNT)
         error = np.abs(distances / expected - 1).max()
         print(f"{name}, {layout}: {len(patches)} patches, relative error {error:.1e}", flush=True)

@@ -56,6 +56,8 @@ The suite ran with every dependency at its lower bound. Four bounds were false.
 - A reproducer of the cancelled connect passed on uvloop 0.23, so that was the first new bound. A test
   then failed in the same way. With etcd restarting in a loop, `strace` counted 30 `close` calls with
   EBADF in about 450 starts on 0.23, and none in about 1,950 on 0.24.
+- At the new bounds, 329 tests of the commands, API, client, station, server, exactness and failing
+  disks pass. The other tests were not repeated there.
 - The msgspec crash looked like an etcd cluster without a leader, because the dead node logged
   nothing. Nodes now enable `faulthandler`.
 - The metadata tests pass with etcd 3.5.16 and 3.5.30. The latter exits at once under a removed
@@ -77,3 +79,20 @@ The suite ran with every dependency at its lower bound. Four bounds were false.
   none was misread or crashed, and each rejection names the line or the field.
 - The stored-data fixture omits etcd's directory, which holds peer addresses. A test pins the bytes
   of one etcd value.
+
+## Following the README
+
+As an unprivileged user in a fresh clone, with Debian 12's Python and neither etcd nor Chromium on
+`PATH`. Single runs on a busy virtual machine, with a warm pip cache.
+
+| Step | Cores | Result |
+| --- | --- | --- |
+| `make demo` | 2 | All 5 checks pass; 84 s, of which the demo itself takes 48 s |
+| `make lint etcd chromium` | 2 | 53 s |
+| The wheel, or the git URL, installed outside the checkout | 1 | 30 and 32 s; then the README's commands and Python example run in 34 s |
+
+The Python example ended with a warning that a recalibration had failed, although only closing the
+station had interrupted it. That warning is gone.
+
+Known weakness: a fault campaign's sandbox outlives an interrupted pytest. Killing it while a disk
+image is frozen leaves a blocked process until that image is thawed.

@@ -27,10 +27,15 @@ cost 200 core-seconds. One shard now builds in 2.5 core-seconds, and the version
 instead of 5.5 to 6.8 s. A background base would need its own protection from garbage collection and
 a handover between mergers, to save 2 s.
 
-**Checkpoints.** A full snapshot every 16 versions would write 17 bytes for every vector ever
-acknowledged. Instead, the newest change sets are combined back to the first one that they outweigh,
-so the snapshot is rewritten only when the changes are as large as it is.
+I checked that again on a three-node cluster with two shards of 1M rows, on 8 loaded cores. A new
+base adds about 15 s on clustered and 28 s on diffuse, the slowest profile, so those versions took
+at most 33 s of the allowed 60 and 64 s of the allowed 300. A new router is the exception: one
+version of 4,000 clustered rows took 55 s (draft 41, replication 7, loading 6), so with 24
+contributions it would take about 65 s. On diffuse I did not reach one; the whole first draft with
+its distribution, which includes the same work, took 101 s. A background compactor would remove
+that overrun in one version of 20, and I left it unbuilt.
 
-**Miss.** Merge memory and time still grow with the acknowledged input: 1.9 GiB and 2.6 s at 30
-million vectors. Repair keeps the coverage state in flat arrays and scans them for the vectors of an
-evicted row. Bounding that needs the state on disk, grouped by covering row; I did not build it.
+**Checkpoints.** A full snapshot every 16 versions would write 96 MB. Instead, the newest change sets
+are combined back to the first one that they outweigh, so the snapshot is rewritten only when the
+changes are as large as it is. That version wrote 1.78 times its changed rows.
+[coreset-state.md](coreset-state.md) covers the vectors outside the bank.

@@ -89,6 +89,7 @@ As an unprivileged user in a fresh clone, with Debian 12's Python and neither et
 | --- | --- | --- |
 | `make demo` | 2 | All 5 checks pass; 84 s, of which the demo itself takes 48 s |
 | `make lint etcd chromium` | 2 | 53 s |
+| `make test` | 2 | 835 passed in 19.6 minutes; 4 fault campaigns skipped, without root or `nft` on `PATH` |
 | The wheel, or the git URL, installed outside the checkout | 1 | 30 and 32 s; then the README's commands and Python example run in 34 s |
 
 The Python example ended with a warning that a recalibration had failed, although only closing the

@@ -1,0 +1,34 @@
+"""Keeps the source layout and the documents consistent."""
+
+import ast
+import re
+from pathlib import Path
+
+ROOT_DIRECTORY = Path(__file__).parents[1]
+SOURCE_DIRECTORY = ROOT_DIRECTORY / "src" / "refbank"
+
+
+def list_imported_packages(path):
+    names = []
+    for node in ast.walk(ast.parse(path.read_bytes())):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{path} has a relative import"
+            names += [f"{node.module}.{alias.name}" for alias in node.names]
+    return {name.split(".")[1] for name in names if name.startswith("refbank.")}
+
+
+def read_prose(path):
+    return re.sub(r"```.*?```", "", path.read_text("utf-8"), flags=re.DOTALL)
+
+
+def test_packages_import_only_those_above_them_in_the_architecture_guide():
+    guide = read_prose(ROOT_DIRECTORY / "docs" / "architecture.md")
+    layers = re.findall(r"^\| `(\w+)` \|", guide.partition("## Source layout")[2], re.MULTILINE)
+    assert set(layers) == {path.parent.name for path in SOURCE_DIRECTORY.glob("*/__init__.py")}
+    for index, layer in enumerate(layers):
+        for path in (SOURCE_DIRECTORY / layer).rglob("*.py"):
+            assert not list_imported_packages(path) & set(layers[index + 1 :]), path
+    for path in SOURCE_DIRECTORY.glob("[a-z]*.py"):
+        assert not list_imported_packages(path) & set(layers), path

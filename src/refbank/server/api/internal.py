@@ -68,6 +68,7 @@ class InternalApi:
     async def update_catalog(self, request: web.Request) -> web.Response:
         update = await read_message(request, CatalogUpdate, _MAX_MESSAGE_BYTES)
         self._node.catalog.apply_update(update)
+        await self._node.catalog.save_revocations()
         return web.Response()
 
     async def store_blobs(self, request: web.Request) -> web.Response:

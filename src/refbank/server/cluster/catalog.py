@@ -73,7 +73,8 @@ class Catalog:
         if (content := read_checked_file(path)) is not None:
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
             self.apply_update(update)
-        self._saved_position = self.position
+        self._saved_position, self._saved_revoked_ids = self.position, self.revoked_ids
+        self._save_lock = asyncio.Lock()
 
     @property
     def has_members_record(self) -> bool:
@@ -132,7 +133,14 @@ class Catalog:
         }
 
     async def save_catalog(self) -> None:
-        if self._saved_position != (position := self.position):
-            content = msgspec.json.encode(self.create_update((0, 0)))
-            await asyncio.to_thread(write_checked_file, self._path, content)
-            self._saved_position = position
+        async with self._save_lock:
+            position, revoked_ids = self.position, self.revoked_ids
+            if self._saved_position != position:
+                content = msgspec.json.encode(self.create_update((0, 0)))
+                await asyncio.to_thread(write_checked_file, self._path, content)
+                self._saved_position, self._saved_revoked_ids = position, revoked_ids
+
+    async def save_revocations(self) -> None:
+        """Return once `revoked_ids` is durable. Other changes wait for the periodic save."""
+        if self.revoked_ids != self._saved_revoked_ids:
+            await asyncio.shield(self.save_catalog())

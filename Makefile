@@ -1,6 +1,8 @@
 # `make demo` and `make test` set everything up in .venv/ and .tools/. Neither needs root.
 PYTHON ?= python3
 PYTEST_ARGUMENTS ?=
+# The output of benchmarks/tile_features.py; without it, `make benchmark` skips the real features.
+FEATURES_DIRECTORY ?=
 
 BIN := .venv/bin
 # A cluster test runs several processes, so each worker gets two cores.
@@ -8,13 +10,29 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test lint install etcd chromium clean
+.PHONY: demo test benchmark lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
 
 test: lint etcd chromium
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
+
+SCORING := $(BIN)/python benchmarks/cluster_scoring.py --row-count 2777
+SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases
+
+benchmark: install
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
+	taskset -c 0 $(BIN)/python benchmarks/search.py $(FEATURES_DIRECTORY:%=--features-directory %)
+	$(SCORING)
+	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
+	$(SMALL_SCORING) --profile isotropic
+	$(SMALL_SCORING) --profile diffuse
+ifdef FEATURES_DIRECTORY
+	$(SMALL_SCORING) --capacity 648000 --row-count 900 \
+	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \
+	  --defective-file $(FEATURES_DIRECTORY)/tile_defective.npy
+endif
 
 lint: .venv/installed-test
 	$(BIN)/ruff check

@@ -26,7 +26,7 @@ A stopped merge worker also blocked its part type for 63 s, which broke no promi
 
 ## Findings from reading the code
 
-With those fixed, random faults found nothing more. Five more findings came from asking what each
+With those fixed, the same faults found nothing more. Five more findings came from asking what each
 step assumes between a check and its use, and then building exactly that sequence.
 
 | # | Sequence | What happened | Cause | Fix | Regression test |
@@ -53,8 +53,24 @@ returns with the commit, or with the node's next full repair.
 For 9, excluding every replica whose version in the route is below the floor would be simpler. But a
 route is up to 10 s old, so after each commit a plant would send its parts over the WAN.
 
-Reading suggested more that did not fail: different faults at once, crashes of all nodes during a
-membership change, and input that makes a merge fail every time.
+Reading suggested more that did not fail: different faults at once, and input that makes a merge
+fail every time.
+
+## Findings from repeating a check
+
+| # | Found by | What happened | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 13 | `kill_all_during_membership_changes`, SQLite seed 2502, 432282e | A retried removal ended with `ConflictError` | SQLite answers before any node is admitted, and the check blamed the removal for the missing majority | That case is an `UnavailableError` | `tests/metadata/test_membership.py` |
+| 14 | The second run of the access check | A scoring node that crashed just after a revocation, and restarted alone, accepted the token | It confirmed the update before saving its catalog | It saves a revocation first | `tests/server/test_revocations.py` |
+
+Both had passed before: 13 with etcd, and 14 by winning the race. After the first seven fixes, the
+campaigns injected 1,568 faults on one machine and 126 on separate ones, the
+[final runs](../docs/promises.md#results) included. Two runs failed, with findings 9 and 13. The logs
+of the earlier campaigns were not kept, so their faults are not counted.
+
+On separate machines, a part type went unscored for up to 25 s. Power losses of all nodes came as
+little as 8 s apart there, but I did not match the gaps to the faults. uvloop still logs an
+occasional "Fatal error on SSL protocol" for a closed connection.
 
 ## Promises in the manuals, beyond P1 to P5
 
@@ -73,10 +89,12 @@ membership change, and input that makes a merge fail every time.
 | A part type needs a majority of its storage group | `tests/faults/test_storage_groups.py` |
 | No decision depends on wall clocks | `jump_clocks`; `date -s` on separate machines |
 | After a restore, a second restore or a recovery, versions rise, a station resends what was lost exactly once, its patches are covered, its threshold is exact and `verify` passes | `tests/faults/test_disasters.py` |
-| P1 to P4 hold within all the limits of the input | Once: 60 part types of 1 to 1,000 dimensions and capacity 1 to 3,000, with magnitudes from 1e-39 to 1e16, ties, duplicates and retraction of everything |
-| Each role reaches only its endpoints; a revoked or edited token reaches none | Once: 460 requests to storage and scoring nodes, also after a crash and from empty disks. No file was readable by others, and no log held a secret |
-| The expected false-reject rate is at most the target | Once, on magnetic tile features: 0.87 ± 0.08% for 1% with 99 parts (150 calibrations, 4.7% of them above 3%), and 4.8 ± 0.2% for 5% with 199 |
-| A retracted defect does not return | Once: 8 variants with expiry, old disks, lost acknowledgements and offline syncs |
+| P1 to P4 hold within all the limits of the input | A script, on two commits: 138 part types of 1 to 1,000 dimensions and capacity 1 to 3,000, with magnitudes from 1e-39 to 1e16, ties, duplicates and retraction of everything. For 2 more, the brute-force check did not finish in time |
+| Scores and certificates are exact on banks of 12,000 and 20,000 x 256 | A script, on two commits: magnetic tile, clustered and overlapping features, with a retraction and a crash; 24 versions and 222 requests of 400 to 9,000 patches |
+| A 24-node cluster with two groups and a plant serves without heartbeat parents or voters, and publishes with bare majorities | A script, once: 8 steps |
+| Each role reaches only its endpoints; a revoked or edited token reaches none | A script: 460 requests to storage and scoring nodes, also after a crash and from empty disks. No file was readable by others, and no log held a secret |
+| The expected false-reject rate is at most the target | A script, on magnetic tile features: 0.87 ± 0.08% for 1% with 99 parts (150 calibrations, 4.7% of them above 3%), and 4.8 ± 0.2% for 5% with 199. A second run gave 1.09 ± 0.09% and 5.3 ± 0.25%; without ties, the expected rate equals the target |
+| A retracted defect does not return | A script: 8 variants with expiry, old disks, lost acknowledgements and offline syncs |
 
-Checked only by their authors: monitoring, the station's disk budget, the speed figures, and P4 and
+The scripts were not kept. Checked only by their authors: monitoring, the station's disk budget, the speed figures, and P4 and
 P5 at full bank size.

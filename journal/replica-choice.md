@@ -69,3 +69,18 @@ On the idle machine, with 1M rows, alternating c0b1f03 (which already pools conn
 | Peak, parts/s | 774, 1,139, 1,146 | 1,214, 1,200, 1,220 |
 | Served at twice the peak | 801, 848, 778 | 1,193, 1,303, 1,255 |
 | Median refusal, ms | 828, 1,594, 1,754 | 9, 8, 8 |
+
+## Still open
+
+- One of three final `clustered` runs missed 100 ms, and refused 138 parts with a node paused. Its
+  parts per core-second fell from 104 at the peak to 86, so 70% of the peak was probably 85% of what
+  the shared host then gave. I did not confirm that.
+- On `overlapping`, a paused node gives a p99 of 830 ms. The likely cause is the hedge delay, which
+  is 2.5 times a latency that includes queueing. A probe of the node that holds the part would show
+  a pause much sooner.
+- I lowered the slice for splitting a search over threads from 25 to 15 ms, expecting a 45 ms search.
+  It takes 60 to 90 ms, so it now uses four threads, at 15 to 25% more CPU time. The two values were
+  not compared.
+- `benchmarks/interfaces.py` now gives 1.2 ms for one patch and 0.9 s for a command, against 0.6 ms
+  and 0.3 s before. Library imports dominate the command, so the host may be the cause. The two
+  commits were not timed alternately.

@@ -23,6 +23,11 @@ def read_prose(path):
     return re.sub(r"```.*?```", "", path.read_text("utf-8"), flags=re.DOTALL)
 
 
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
 def test_packages_import_only_those_above_them_in_the_architecture_guide():
     guide = read_prose(ROOT_DIRECTORY / "docs" / "architecture.md")
     layers = re.findall(r"^\| `(\w+)` \|", guide.partition("## Source layout")[2], re.MULTILINE)
@@ -32,3 +37,15 @@ def test_packages_import_only_those_above_them_in_the_architecture_guide():
             assert not list_imported_packages(path) & set(layers[index + 1 :]), path
     for path in SOURCE_DIRECTORY.glob("[a-z]*.py"):
         assert not list_imported_packages(path) & set(layers), path
+
+
+def test_links_between_documents_resolve():
+    broken_links = []
+    for pattern in ("*.md", "docs/*.md", "journal/*.md"):
+        for path in ROOT_DIRECTORY.glob(pattern):
+            for link in re.findall(r"\]\((?!https?:)([^) ]+)\)", read_prose(path)):
+                name, _, anchor = link.partition("#")
+                target = path.parent / (name or path.name)
+                if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                    broken_links.append(f"{path.name}: {link}")
+    assert not broken_links, "\n".join(broken_links)

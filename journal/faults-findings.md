@@ -98,3 +98,11 @@ occasional "Fatal error on SSL protocol" for a closed connection.
 
 The scripts were not kept. Checked only by their authors: monitoring, the station's disk budget, the speed figures, and P4 and
 P5 at full bank size.
+
+## A test that was wrong
+
+`test_recovery_from_an_old_survivor_reissues_no_version_number` lost its quorum once. It waited until
+all *live* nodes were admitted, and the node that answered had not yet heard from the returning one.
+So it killed one of two voters while the third was still catching up, which rightly stops
+publishing. It now waits for all members. An independent review of the logs and of each call site
+confirmed the cause, and that the new condition implies the old one.

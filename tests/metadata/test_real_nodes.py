@@ -39,7 +39,7 @@ def wait_until(condition):
 
 
 def wait_until_admitted(client):
-    wait_until(lambda: all(node.admitted for node in client.get_status().nodes if node.live))
+    wait_until(lambda: all(node.admitted for node in client.get_status().nodes))
 
 
 def create_vectors(sequence):

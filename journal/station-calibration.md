@@ -28,3 +28,9 @@ threshold can move it. The station drops the bounds of evicted rows, then rescor
 in doubling rounds from 200 patches. The result equals a full rescoring (tested against brute force
 while the threshold falls and rises); after a small addition it rescored under 10% of 7,980 patches.
 The bounds are in memory, so the first recalibration after a restart rescores everything.
+
+**Truncated parts.** The first release did not compare the patch count with the calibration's, so half
+an image could pass. Requiring equal counts would refuse cameras with a foreground mask, and extra
+patches can only raise a maximum. So only a pass with fewer patches than the smallest held-out part
+becomes `not_inspected`. With varying counts that refuses at most 1 in n + 1 complete parts, and
+`min_patch_count` overrides it. The calibration file already held the counts, so its format is unchanged.

@@ -94,6 +94,9 @@ def test_node_and_station_continue(stored_cluster, directory, expected):
         assert (verdict.version, verdict.threshold) == (expected["version"], expected["threshold"])
 
         client = stored_cluster.create_client()
+        rows = client.export_vectors("panel")
+        assert station.inspect_part(rows[:3], timeout_seconds=60).outcome == "pass"
+        assert "incomplete" in station.inspect_part(rows[:2], timeout_seconds=60).reason
         assert client.wait_until_published(station.sync_contributions()[0]) == verdict.version + 1
         assert client.score_patches("panel", expected["unsent_patches"]).distances.tolist() == [0]
 

@@ -182,7 +182,7 @@ def test_a_retracted_defect_is_flagged_again_and_never_resent(line):
         (receipt,) = line.sync_station(station)
         station.add_approved_patches(defect + 0.002)  # a second image, which is withheld
         assert line.sync_station(station) == []
-        assert station.inspect_part(defect_patches).outcome == "pass"
+        assert station.inspect_part(np.tile(defect_patches, (4, 1))).outcome == "pass"
 
         line.retract_contribution(receipt)
         new_mode = line.sample_patches(1, offset=-3)

@@ -99,6 +99,22 @@ def test_bad_input_or_a_missing_calibration_never_passes(line):
     assert station.inspect_part(part).outcome == "not_inspected"
 
 
+def test_a_truncated_part_can_fail_but_never_passes(line, station):
+    station.calibrate_threshold([*line.sample_parts(98), line.sample_patches(18)])
+    part = line.export_bank()[:18]
+    assert station.inspect_part(part).outcome == "pass"
+    assert station.inspect_part(line.sample_patches(1, offset=2)).outcome == "fail"
+    station.close()
+    with line.open_station() as reopened:
+        for top_count in (None, 1):
+            verdict = reopened.inspect_part(part[:17], top_count=top_count)
+            assert (verdict.outcome, verdict.score) == ("not_inspected", 0)
+            assert "17 rows; expected at least min_patch_count=18" in verdict.reason
+    with line.open_station(min_patch_count=5) as reopened:
+        assert reopened.inspect_part(part[:5]).outcome == "pass"
+        assert reopened.inspect_part(part[:4]).outcome == "not_inspected"
+
+
 def test_the_calibration_is_durable_unless_its_parts_are_corrupt(line, station):
     calibration = station.calibrate_threshold(line.sample_parts(99))
     station.close()

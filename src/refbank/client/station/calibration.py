@@ -54,6 +54,7 @@ class Threshold:
 
     calibration: Calibration
     sample: Vectors  # (part, patch, dimension): the farthest patches of the highest-scoring parts
+    min_patch_count: int  # of the smallest held-out part
     _cached_bound: tuple[int, float] = (0, 0.0)
 
     def compute_value(self, bank: RemoteBank, version: int) -> float:
@@ -139,7 +140,8 @@ class _HeldOutParts:
         ]
 
     def create_threshold(self, calibration: Calibration, indices: list[list[int]]) -> Threshold:
-        return Threshold(calibration, np.asarray(self._patches[np.array(indices)]))
+        sample = np.asarray(self._patches[np.array(indices)])
+        return Threshold(calibration, sample, min(self.file.patch_counts))
 
     def _invalidate_bounds(self, bank: RemoteBank, version: int) -> None:
         previous = self._bounds_version

@@ -87,11 +87,14 @@ class Station:
         disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
         upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
+        min_patch_count: int | None = None,
         clock: Callable[[], float] = time.time,
     ) -> None:
         """Open or create the state, also while the cluster is unreachable.
 
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
+        A part with fewer than `min_patch_count` patches never passes; the default is the patch
+        count of the smallest calibration part.
         `clock` returns Unix seconds; a simulation passes its own.
         """
         self.part_type = validate_name(part_type, "part_type")
@@ -100,8 +103,9 @@ class Station:
             "disk_budget_bytes": disk_budget_bytes,
             "upload_vectors_per_hour": upload_vectors_per_hour,
             "retention_seconds": retention_seconds,
+            "min_patch_count": min_patch_count,
         }.items():
-            if not 1 <= value < float("inf"):
+            if value is not None and not 1 <= value < float("inf"):
                 raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
         limits = SyncLimits(
             upload_vectors_per_hour=upload_vectors_per_hour,
@@ -110,6 +114,7 @@ class Station:
         )
         self._bank = RemoteBank(client, part_type, extractor_id, DEFAULT_TIMEOUT_SECONDS)
         self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
+        self._min_patch_count = min_patch_count
         directory = Path(state_directory).absolute()
         with contextlib.ExitStack() as stack:
             self._open_database(stack, directory)
@@ -238,6 +243,14 @@ class Station:
                 threshold=value,
                 calibration_version=threshold.calibration.version,
             )
+            # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
+            min_patch_count = self._min_patch_count or threshold.min_patch_count
+            if verdict.outcome == "pass" and len(result.distances) < min_patch_count:
+                reason = (
+                    f"the part is incomplete: patches has {len(result.distances)} rows; expected "
+                    f"at least min_patch_count={min_patch_count}"
+                )
+                verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         if self._floor.advance_version(result.version, result.digest):
             return verdict
         # A concurrent call has just returned a newer version.

@@ -94,7 +94,8 @@ OPERATIONS = {
         query=contributions.Admission,
     ),
     "retract_contribution": Operation(
-        "Exclude a contribution's vectors from all later versions.",
+        "Exclude a contribution's vectors from all later versions. A station may retract only its "
+        "own contributions from before a restore or a recovery.",
         ledger.ContributionRecord,
         messages.RetractionRequest,
     ),

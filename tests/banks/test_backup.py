@@ -109,20 +109,40 @@ def test_a_revoked_token_stays_invalid_after_a_restore(tmp_path, run_command, ha
     with cluster:
         client = cluster.create_client()
         client.create_part_type("panel", 16, 200)
-        publish_vectors(client, 1)
-        valid, revoked = (client.create_credential("station", name) for name in ("s1", "s2"))
+        old_receipt, _ = publish_vectors(client, 1)
+        valid, revoked, revoked_later = (
+            client.create_credential("station", name) for name in ("s1", "s2", "s3")
+        )
         client.revoke_credential(revoked.credential.credential_id)
-        credentials = client.list_credentials()
         assert run_command(cluster, "backup", tmp_path / "backup")[0] == 0
+        issued_later = client.create_credential("admin", "alice")
     assert valid.token.encode() not in (tmp_path / "backup" / INDEX_NAME).read_bytes()
 
     with LocalCluster(tmp_path / "new", **options) as cluster:
-        assert run_command(cluster, "restore", tmp_path / "backup")[0] == 0
-        with pytest.raises(errors.AuthenticationError):
-            cluster.create_client(revoked.token).get_manifest("panel")
-        assert cluster.create_client().list_credentials() == (credentials if has_same_keys else [])
+        client, arguments = cluster.create_client(), ["restore", tmp_path / "backup"]
         if has_same_keys:
-            assert publish_vectors(cluster.create_client(valid.token), 2)[1] > 2
+            assert "--keep-credentials" in run_command(cluster, *arguments)[1]
+            assert client.list_part_types() == []
+            arguments += ["--keep-credentials", "--revoke"]
+            assert "hexadecimal" in run_command(cluster, *arguments, "s3")[1]
+            assert run_command(cluster, *arguments, issued_later.credential.credential_id)[0] == 0
+            arguments.append(revoked_later.credential.credential_id)
+        assert run_command(cluster, *arguments)[0] == 0
+        for issued in (revoked, revoked_later, issued_later):
+            with pytest.raises(errors.AuthenticationError):
+                cluster.create_client(issued.token).get_manifest("panel")
+        listed = {c.subject: c.revoked for c in client.list_credentials()}
+        expected = {"s1": False, "s2": True, "s3": True, "unknown": True}
+        assert listed == (expected if has_same_keys else {})
+
+        own = valid if has_same_keys else client.create_credential("station", "s1")
+        new_receipt, version = publish_vectors(cluster.create_client(own.token), 2)
+        assert version > 2
+        other = client.create_credential("station", "s4")
+        for issued, receipt in ((own, new_receipt), (other, old_receipt)):
+            station = cluster.create_client(issued.token)
+            with pytest.raises(errors.AuthenticationError, match="only its own"):
+                station.retract_contribution("panel", receipt.contribution_id, reason="defect")
 
 
 def test_an_absent_or_newer_backup_is_refused(tmp_path):

@@ -17,7 +17,10 @@ from refbank.server.node import Node
 from refbank.testing import LocalCluster
 
 PART_TYPE = "/v1/part-types/{part_type}"
-STATION_CHANGES = {f"{PART_TYPE}/{name}" for name in ("contributions", "scores")}
+STATION_CHANGES = {
+    f"{PART_TYPE}/{name}"
+    for name in ("contributions", "scores", "contributions/{contribution_id}/retraction")
+}
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +61,7 @@ def test_role_reaches_only_its_endpoints(send_request, admin_client, endpoints, 
             assert response.status != 500, endpoint.path
 
 
-def test_station_cannot_export_and_reader_cannot_contribute(
+def test_station_cannot_export_or_retract_and_reader_cannot_contribute(
     shared_cluster, admin_client, published_bank
 ):
     station, reader = (
@@ -70,6 +73,10 @@ def test_station_cannot_export_and_reader_cannot_contribute(
     assert len(reader.export_vectors("published")) == len(published_bank.rows)
     with pytest.raises(errors.AuthenticationError):
         station.export_vectors("published")
+    with pytest.raises(errors.AuthenticationError):
+        station.retract_contribution(
+            "published", published_bank.receipt.contribution_id, reason="own"
+        )
     with pytest.raises(errors.AuthenticationError):
         reader.submit_contribution("published", published_bank.rows, station_id="s1", sequence=1)
 

@@ -211,7 +211,7 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
     line.create_part_type()
     line.publish_vectors(line.sample_patches(2000))
     with line.open_station(**options) as station:
-        station.add_approved_patches(line.sample_patches(1, offset=-3))
+        station.add_approved_patches(defect := line.sample_patches(1, offset=-3))
         (backed_up_receipt,) = line.sync_station(station)
     run_command(private_cluster, "backup", tmp_path / "backup")
     line.retract_contribution(backed_up_receipt)
@@ -234,11 +234,15 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
     with LocalCluster(tmp_path / "restored", 3) as cluster:
         run_command(cluster, "restore", tmp_path / "backup")
         line.client = cluster.create_client()
-        with line.open_station(**options) as station:
+        assert line.compute_distances(defect) == 0
+        client = cluster.create_client(line.client.create_credential("station", "s1").token)
+        with line.open_station(client=client, **options) as station:
             resent, _ = line.sync_station(station)
             assert (resent.digest, resent.sequence) == (lost_receipt.digest, lost_receipt.sequence)
-            suspect_ids = station.get_state().suspect_contribution_ids
-            assert suspect_ids == [backed_up_receipt.contribution_id]
+            record = client.get_contribution(line.part_type, backed_up_receipt.contribution_id)
+            assert record.retraction.retracted_by == "s1"
+            assert line.compute_distances(defect) > 2
+            assert station.get_state().suspect_contribution_ids == []
             verdict = station.inspect_part(np.concatenate([expired, retracted, retained, withheld]))
     assert verdict.version > lost_version
     assert (verdict.distances == 0).tolist() == [False, False, True, True]

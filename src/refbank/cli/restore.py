@@ -3,15 +3,20 @@
 from __future__ import annotations
 
 import asyncio
+import re
+import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
+import typer
 import uvloop
 
 from refbank.banks.backup import (
     BackupEntry,
+    BackupIndex,
     iterate_permanent_blobs,
     open_backup_blobs,
     read_backup_index,
@@ -25,7 +30,7 @@ from refbank.cli.backup import (
     print_index,
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import create_progress
+from refbank.cli.output import create_progress, format_time
 from refbank.client.connection import Connection
 from refbank.client.restore import RestoreClient
 from refbank.client.sync_client import Client
@@ -121,8 +126,41 @@ def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
     return msgspec.structs.replace(entry, version=head.version, digest=head.digest)
 
 
+def _select_credentials(
+    index: BackupIndex, config: Path, keep_credentials: bool, revoked_ids: Sequence[str]
+) -> list[Credential]:
+    """Return the credentials to record. Old tokens are valid only under the same keys."""
+    digests = {index.authority_digest, compute_authority_digest(config)}
+    if len(digests - {None}) > 1:
+        return []
+    if None not in digests and not keep_credentials:
+        raise ConflictError(
+            "this cluster has the old cluster's keys, so it accepts tokens that were revoked after "
+            f"the backup of {format_time(index.created_at)}; restore into a newly initialized "
+            "cluster, or pass --keep-credentials, and --revoke for each of those tokens"
+        )
+    credentials = {credential.credential_id: credential for credential in index.credentials}
+    for credential_id in revoked_ids:
+        if not re.fullmatch("[0-9a-f]{16}", credential_id):
+            raise InvalidInputError(f"--revoke={credential_id!r}; expected 16 hexadecimal digits")
+        unlisted = Credential(credential_id=credential_id, role="station", subject="unknown")
+        credential = credentials.get(credential_id, unlisted)
+        credentials[credential_id] = msgspec.structs.replace(credential, revoked=True)
+    return list(credentials.values())
+
+
 def run_restore_command(
-    directory: BackupArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+    directory: BackupArgument,
+    keep_credentials: Annotated[
+        bool,
+        typer.Option("--keep-credentials", help="Accept a cluster on which old tokens are valid."),
+    ] = False,
+    revoke: Annotated[
+        list[str] | None,
+        typer.Option(help="ID of a credential that was revoked after the backup. Repeatable."),
+    ] = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
     index = read_backup_index(directory)
@@ -141,15 +179,16 @@ def run_restore_command(
                 raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         for entry in remaining.values():
             _list_blobs(directory, entry)  # refuses an incomplete backup before any change
-        if remaining or not index.entries:
+        if remaining or revoke or not index.entries:
             settings = read_config_file(config, ClientConfig)
-            # Tokens of the old cluster are valid again only if this one has the same keys.
-            has_new_keys = (
-                len({index.authority_digest, compute_authority_digest(config)} - {None}) > 1
-            )
-            credentials = () if has_new_keys else index.credentials
+            credentials = _select_credentials(index, config, keep_credentials, revoke or ())
             uvloop.run(
                 _restore_entries(client, settings, directory, list(remaining.values()), credentials)
             )
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
+    print(
+        f"warning: the backup lacks the retractions after {format_time(index.created_at)}. Each "
+        "station's next sync repeats those that it had seen; repeat any others now.",
+        file=sys.stderr,
+    )

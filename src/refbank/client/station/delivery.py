@@ -10,7 +10,7 @@ from refbank.client.station.database import Database
 from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.reference_set import PatchState, ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
-from refbank.errors import ConflictError, NotFoundError
+from refbank.errors import AuthenticationError, ConflictError, NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.manifests import Manifest
@@ -61,11 +61,8 @@ class Delivery:
         if record.retraction is not None and not entry.is_retracted:
             self._quarantine_entry(entry, record)
         elif record.retraction is None and entry.is_retracted:
-            logger.error(
-                "a restore has undone the retraction of contribution_id=%s; retract it again",
-                record.receipt.contribution_id,
-            )
-            entry.is_retracted = False
+            # Another receipt means that the same vectors were approved again after a restore.
+            entry.is_retracted = entry.receipt == record.receipt and self._repeat_retraction(record)
             self._outbox.write_entry(entry)
         if (entry.receipt, entry.version) != (record.receipt, record.version):
             is_new = entry.receipt is None
@@ -73,6 +70,22 @@ class Delivery:
             entry.listed_at = None if record.version is None else self._now
             self._outbox.write_entry(entry)
             self.receipts += [record.receipt] if is_new else []
+
+    def _repeat_retraction(self, record: ContributionRecord) -> bool:
+        """Repeat a retraction that a restore has lost. Return False if the cluster refuses."""
+        bank, contribution_id = self._bank, record.receipt.contribution_id
+        logger.warning("a restore has lost the retraction of contribution_id=%s", contribution_id)
+        try:
+            bank.client.retract_contribution(
+                bank.part_type,
+                contribution_id,
+                reason="repeats a retraction that a restore or a recovery lost",
+                timeout_seconds=bank.timeout_seconds,
+            )
+        except AuthenticationError as error:
+            logger.error("an administrator must repeat that retraction: %s", error)
+            return False
+        return True
 
     def _refresh_entry(self, entry: OutboxEntry) -> None:
         """Read the record from a quorum, which also shows a retraction that is unpublished."""

@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
-from refbank.protocol.ledger import ContributionQuery, Retraction
+from refbank.protocol.ledger import ContributionQuery, Receipt, Retraction
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
     MAX_SEQUENCE,
@@ -31,13 +31,14 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import (
-    ADMINISTRATORS,
     CONTRIBUTORS,
     EVERYONE,
     PART_TYPE,
     READERS,
     Endpoint,
 )
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_first_version
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.node import Node
@@ -78,9 +79,7 @@ class ContributionApi:
             ),
             Endpoint("GET", PART_TYPE + "/admission", self.check_admission, CONTRIBUTORS, "group"),
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
-            Endpoint(
-                "PUT", item + "/retraction", self.retract_contribution, ADMINISTRATORS, "group"
-            ),
+            Endpoint("PUT", item + "/retraction", self.retract_contribution, CONTRIBUTORS, "group"),
             Endpoint(
                 "GET", PART_TYPE + "/vectors/{vector_id}", self.trace_vector, EVERYONE, "group"
             ),
@@ -137,14 +136,28 @@ class ContributionApi:
             await archive.version_changed.wait_after(count, deadline - time.monotonic())
         return create_json_response(await ingest.read_contribution(contribution_id))
 
+    async def _authorize_station_retraction(self, station_id: str, receipt: Receipt) -> None:
+        """Permit a station only to repeat a retraction that a restore or a recovery has lost."""
+        seen = await self._node.coordinator.transact(reads=[keys.FIRST_VERSION])
+        restored_at = decode_first_version(seen.records) / 1000  # Unix milliseconds, or 1
+        if receipt.station_id != station_id or receipt.acknowledged_at > restored_at:
+            raise AuthenticationError(
+                f"station {station_id!r} may retract only its own contributions that were "
+                "acknowledged before a restore or a recovery"
+            )
+
     async def retract_contribution(self, request: web.Request) -> web.Response:
+        credential = request[CREDENTIAL_KEY]
         retraction = Retraction(
             contribution_id=validate_name(request.match_info["contribution_id"], "contribution_id"),
-            retracted_by=request[CREDENTIAL_KEY].subject,
+            retracted_by=credential.subject,
             reason=(await read_message(request, RetractionRequest)).reason,
             retracted_at=time.time(),
         )
         _, ingest = await self._open_ledger(request)
+        if credential.role == "station":
+            record = await ingest.read_contribution(retraction.contribution_id)
+            await self._authorize_station_retraction(credential.subject, record.receipt)
         return create_json_response(await ingest.retract_contribution(retraction))
 
     async def trace_vector(self, request: web.Request) -> web.Response:

@@ -79,13 +79,13 @@ async def create_credential(
 
 
 async def restore_credential(coordinator: Coordinator, credential: Credential) -> None:
-    """Record a credential from a backup, unless the cluster has a record of it."""
+    """Record a credential from a backup. Only a revocation replaces the cluster's record."""
     key = keys.CREDENTIALS + validate_name(credential.credential_id, "credential_id")
     validate_name(credential.subject, "subject")
     puts = {key: msgspec.json.encode(credential)}
     if credential.revoked:
         puts[keys.REVOCATIONS + credential.credential_id] = b"true"
-    await coordinator.write_catalog({key: 0}, puts)
+    await coordinator.write_catalog({} if credential.revoked else {key: 0}, puts)
 
 
 async def list_credentials(coordinator: Coordinator) -> list[Credential]:

@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank.banks import merging
+from refbank.banks import layout, merging
 from refbank.banks.store import PartTypeStore
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.protocol.ledger import Contribution, Receipt, Retraction
@@ -24,7 +24,7 @@ class Publisher:
             shard_count=shard_count,
             group="main",
         )
-        self.head = None
+        self.head = self.compaction = None
         self.vectors = {}  # by contribution ID
         self.rng = np.random.default_rng(0)
 
@@ -79,7 +79,14 @@ class Publisher:
             1.0,
             1,
             recompute=recompute,
+            compaction=self.compaction,
         )
+
+    def prepare_compaction(self):
+        self.compaction = layout.prepare_compaction(
+            self.store.directory, self.part_type, self.head, 1
+        )
+        return self.compaction
 
     def commit_draft(self, manifest):
         self.store.append_version(manifest)

@@ -7,6 +7,7 @@ import pytest
 
 from refbank import coreset
 from refbank.banks import checkpoints, layout, merging, tasks
+from refbank.banks.compaction import needs_compaction, needs_new_router
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors, rebuild_index
 from refbank.banks.shards import load_shard
 from refbank.banks.verify import verify_version
@@ -240,6 +241,8 @@ def test_manifests_stay_small_and_shards_balanced_under_drift(create_publisher, 
         manifests.append(
             manifest := publisher.publish_version([publisher.create_contribution(rows)])
         )
+        if needs_compaction(manifest):
+            publisher.prepare_compaction()
         assert len(manifest.checkpoint) <= checkpoints.MAX_CHANGE_SET_COUNT + MAX_SMALL_RUN_COUNT
         for shard, shard_layout in enumerate(manifest.shards):
             assert len(shard_layout.deltas) <= 3
@@ -250,6 +253,48 @@ def test_manifests_stay_small_and_shards_balanced_under_drift(create_publisher, 
     assert len({manifest.router for manifest in manifests}) > 1
     assert max(shard.row_count for shard in manifest.shards) <= 2 * 600 / 4
     assert_matches_brute_force(publisher, manifest)
+
+
+def publish_until(publisher, condition):
+    """Publish versions that are too small to write a base themselves."""
+    bases = [shard.base for shard in publisher.head.shards]
+    while not condition(publisher.head):
+        assert [shard.base for shard in publisher.publish_random_rows(30).shards] == bases
+
+
+@pytest.mark.parametrize("condition", [needs_compaction, needs_new_router])
+def test_a_later_version_adopts_a_compaction_with_the_changes_since(create_publisher, condition):
+    publisher = create_publisher(capacity=400)
+    retracted = publisher.create_contribution(8)
+    publisher.publish_version([retracted, publisher.create_contribution(300)])
+    publish_until(publisher, condition)
+    compaction, publisher.compaction = publisher.prepare_compaction(), None
+    assert (compaction.router is not None) == (condition is needs_new_router)
+    previous = publisher.publish_version([publisher.create_contribution(8)], [retracted])
+
+    publisher.compaction = compaction
+    draft = publisher.build_draft([publisher.create_contribution(5)])
+    manifest = publisher.publish_version([publisher.create_contribution(5)], base=draft)
+    assert set(compaction.list_blobs()) <= set(manifest.list_blobs()) - set(previous.list_blobs())
+    assert compaction.shards and compaction.is_superseded_by(manifest)
+    assert all(len(manifest.shards[shard].deltas) <= 2 for shard in compaction.shards)
+    assert_matches_brute_force(publisher, manifest, [retracted])
+
+
+def test_a_compaction_of_a_lost_version_is_not_adopted(create_publisher):
+    publisher = create_publisher(capacity=400)
+    publisher.publish_random_rows(300)
+    publish_until(publisher, needs_compaction)
+    compaction = publisher.prepare_compaction()
+    lost = msgspec.structs.replace(compaction.source, digest="0" * 64)
+    publisher.compaction = msgspec.structs.replace(compaction, source=lost)
+    assert set(compaction.list_blobs()).isdisjoint(publisher.publish_random_rows(5).list_blobs())
+
+
+def test_a_draft_that_changes_much_of_the_bank_writes_its_own_bases(create_publisher):
+    publisher = create_publisher(capacity=600)
+    publisher.publish_random_rows(300)
+    assert not any(shard.deltas for shard in publisher.publish_random_rows(200).shards)
 
 
 def test_the_store_and_the_planner_do_not_import_numba():

@@ -2,14 +2,26 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from pathlib import Path
 
+import msgspec
 import numpy as np
 
+from refbank.banks.compaction import BankLayout, Compaction, needs_new_base, needs_new_router
+from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.row_changes import subtract_ids
-from refbank.banks.shards import LoadedShard, combine_deltas, write_base, write_delta
+from refbank.banks.shards import (
+    LoadedShard,
+    combine_deltas,
+    read_shard_ids,
+    write_base,
+    write_delta,
+)
+from refbank.banks.store import PartTypeStore
 from refbank.coreset.state import find_positions
+from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.routing import Router
@@ -18,21 +30,11 @@ from refbank.search.training import train_partition
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
-# Measured in journal/banks-compaction.md.
-MAX_CHANGED_FRACTION = 0.25  # of a shard's base; above it, one shard per draft is indexed again
 MAX_DELTA_COUNT = 32  # above it, a shard's deltas are combined into one
-MAX_IMBALANCE = 1.5  # the largest shard's row count over the mean
+MAX_DELTA_FRACTION = 0.25  # a draft that changes more of the bank writes its own new bases
 
 _ASSIGNMENT_ROW_COUNT = 2**16
 _SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions
-
-
-@dataclass(frozen=True)
-class BankLayout:
-    router: str
-    router_row_count: int
-    router_change_count: int
-    shards: tuple[ShardLayout, ...]
 
 
 def train_router(vectors: Vectors, shard_count: int, thread_count: int) -> Router:
@@ -53,10 +55,12 @@ class LayoutWriter:
         part_type: PartType,
         read_vectors: Callable[[VectorIds], Vectors],
         thread_count: int,
+        shard_cache: dict[str, LoadedShard] | None = None,
     ) -> None:
+        """`shard_cache` receives each shard that gets a new base, under that base's digest."""
         self._blobs, self._part_type = blobs, part_type
         self._read_vectors, self._thread_count = read_vectors, thread_count
-        self.indexed_shards: list[LoadedShard] = []  # those that got a new base
+        self._shard_cache = shard_cache
 
     def _split_rows(self, router: Router, row_ids: VectorIds) -> list[VectorIds]:
         shards = np.empty(len(row_ids), np.int64)
@@ -67,11 +71,12 @@ class LayoutWriter:
             )
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
-    def _index_shard(self, row_ids: VectorIds) -> ShardLayout:
+    def index_shard(self, row_ids: VectorIds) -> ShardLayout:
         vectors = self._read_vectors(row_ids)
         index = ExactIndex.build(vectors, row_ids=row_ids, thread_count=self._thread_count)
         layout = write_base(self._blobs, index)
-        self.indexed_shards.append(LoadedShard(layout, index))
+        if self._shard_cache is not None:
+            self._shard_cache[layout.base] = LoadedShard(layout, index)
         return layout
 
     def _append_delta(
@@ -94,7 +99,7 @@ class LayoutWriter:
             self._read_vectors(np.sort(sample_ids)), self._part_type.shard_count, self._thread_count
         )
         shard_ids = self._split_rows(router, row_ids)
-        shards = tuple(map(self._index_shard, shard_ids))
+        shards = tuple(map(self.index_shard, shard_ids))
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)
 
     def update_layout(
@@ -107,26 +112,86 @@ class LayoutWriter:
     ) -> BankLayout:
         """Return the layout of `row_ids`, given the rows of each shard of `base`, all ascending."""
         removed = [removed_ids[find_positions(ids, removed_ids) >= 0] for ids in base_shard_ids]
-        change_count = base.router_change_count + len(added_ids) + len(removed_ids)
-        if change_count > base.router_row_count:
+        return self._apply_changes(base, base_shard_ids, row_ids, added_ids, removed)
+
+    def adopt_compaction(
+        self,
+        base: Manifest,
+        compaction: Compaction,
+        load_indexes: Callable[[Sequence[ShardLayout]], Sequence[ExactIndex]],
+        row_ids: VectorIds,
+    ) -> BankLayout:
+        """Return the layout of `row_ids`: each new base gets the changes since it as one delta."""
+        shards = tuple(compaction.shards.get(i, shard) for i, shard in enumerate(base.shards))
+        if compaction.router is None:
+            layout = BankLayout(
+                base.router, base.router_row_count, base.router_change_count, shards
+            )
+        else:
+            layout = BankLayout(compaction.router, compaction.source.row_count, 0, shards)
+        shard_ids = [index.get_row_ids() for index in load_indexes(shards)]
+        # A row on a boundary can leave one shard and return to another. The first one keeps it.
+        added_ids, removed = row_ids, []
+        for ids in shard_ids:
+            removed.append(subtract_ids(ids, added_ids))
+            added_ids = subtract_ids(added_ids, ids)
+        return self._apply_changes(layout, shard_ids, row_ids, added_ids, removed)
+
+    def _apply_changes(
+        self,
+        base: BankLayout | Manifest,
+        base_shard_ids: Sequence[VectorIds],
+        row_ids: VectorIds,
+        added_ids: VectorIds,
+        removed: Sequence[VectorIds],
+    ) -> BankLayout:
+        changed_count = len(added_ids) + sum(map(len, removed))
+        change_count = base.router_change_count + changed_count
+        # Every replica would take about as long to index such deltas as new bases take here.
+        compacts = changed_count > MAX_DELTA_FRACTION * len(row_ids)
+        if compacts and change_count > base.router_row_count:
             return self.create_layout(row_ids)
         added = self._split_rows(Router.decode(self._blobs.read(base.router)), added_ids)
-        added_counts, removed_counts = (np.array([*map(len, ids)]) for ids in (added, removed))
-        row_counts = [shard.row_count for shard in base.shards] + added_counts - removed_counts
-        # The second condition bounds the cost when no router can balance the rows.
-        if row_counts.max() > MAX_IMBALANCE * row_counts.mean() and change_count > len(row_ids) / 4:
+        counted = tuple(
+            msgspec.structs.replace(
+                layout,
+                row_count=layout.row_count + len(added[i]) - len(removed[i]),
+                changed_row_count=layout.changed_row_count + len(added[i]) + len(removed[i]),
+            )
+            for i, layout in enumerate(base.shards)
+        )
+        if compacts and needs_new_router(
+            BankLayout(base.router, base.router_row_count, change_count, counted)
+        ):
             return self.create_layout(row_ids)
-
-        changed_counts = [s.changed_row_count for s in base.shards] + added_counts + removed_counts
-        fractions = changed_counts / [max(shard.base_row_count, 1) for shard in base.shards]
-        # Shards age at the same rate. Indexing them in turn keeps each publication short.
-        is_due = fractions > 4 * MAX_CHANGED_FRACTION
-        is_due[fractions.argmax()] = fractions.max() > MAX_CHANGED_FRACTION
         shards = []
         for shard, layout in enumerate(base.shards):
-            if is_due[shard]:
+            if compacts and needs_new_base(counted[shard]):
                 kept_ids = subtract_ids(base_shard_ids[shard], removed[shard])
-                shards.append(self._index_shard(np.sort(np.append(kept_ids, added[shard]))))
+                shards.append(self.index_shard(np.sort(np.append(kept_ids, added[shard]))))
             else:
                 shards.append(self._append_delta(layout, added[shard], removed[shard]))
         return BankLayout(base.router, base.router_row_count, change_count, tuple(shards))
+
+
+def prepare_compaction(
+    directory: Path, part_type: PartType, source: Manifest, thread_count: int
+) -> Compaction:
+    """Write the bases and the router that the committed version `source` needs."""
+    store = PartTypeStore(directory)
+    store.extend_history(source)
+    writer = LayoutWriter(
+        store.blobs, part_type, functools.partial(read_vectors, store), thread_count
+    )
+    if needs_new_router(source):
+        layout = writer.create_layout(read_row_ids(store, source))
+        router, shards = layout.router, dict(enumerate(layout.shards))
+    else:
+        router = None
+        shards = {
+            shard: writer.index_shard(read_shard_ids(store.blobs, shard_layout))
+            for shard, shard_layout in enumerate(source.shards)
+            if needs_new_base(shard_layout)
+        }
+    trigger_failpoint("compaction-after-bases")
+    return Compaction(source=source, router=router, shards=shards)

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
+from refbank.banks.compaction import Compaction
 from refbank.banks.contributions import CONTRIBUTION_DTYPE, VectorReader
 from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
@@ -147,6 +148,16 @@ def _compute_raw_patch_factor(
     return 2 * max(1.0, (result.coverage_radius + residual_radius) / (result.separation or np.inf))
 
 
+def _can_adopt(compaction: Compaction, store: PartTypeStore, base: Manifest) -> bool:
+    """After a disaster recovery, a vector ID of a lost version may name another vector."""
+    source = compaction.source
+    return (
+        source.version <= base.version
+        and store.history.get_manifest_digest(source.version) == source.digest
+        and not compaction.is_superseded_by(base)
+    )
+
+
 def build_draft(
     directory: Path,
     part_type: PartType,
@@ -159,12 +170,14 @@ def build_draft(
     thread_count: int,
     *,
     recompute: bool = False,
+    compaction: Compaction | None = None,
 ) -> Manifest:
     """Write a certified draft of `version` and return its manifest.
 
     `base` is the committed head, or an earlier draft of `version`. `task_outputs` are those of
     the planned tree in post-order; without them, the new vectors are scored here. With
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
+    The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     """
     store = _open_store(directory)
     blobs = store.blobs
@@ -212,14 +225,17 @@ def build_draft(
 
     row_ids = result.state.get_member_ids()
     changes = result.state.compare_members(checkpoint.state)
-    writer = LayoutWriter(blobs, part_type, reader.read_vectors, thread_count)
+    writer = LayoutWriter(blobs, part_type, reader.read_vectors, thread_count, _cached_shards)
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
+    elif compaction and _can_adopt(compaction, store, base):
+        indexes.clear()  # so that the old and the new bases are not in memory together
+        load_indexes = functools.partial(_load_indexes, blobs, thread_count=thread_count)
+        layout = writer.adopt_compaction(base, compaction, load_indexes, row_ids)
     else:
         layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids, *changes)
     for digest in _cached_shards.keys() - {shard.base for shard in layout.shards}:
         del _cached_shards[digest]
-    _cached_shards.update({shard.layout.base: shard for shard in writer.indexed_shards})
     trigger_failpoint("draft-after-shards")
 
     # A withheld patch whose cover was retracted is at most this much farther from the bank.

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from refbank.banks.row_changes import subtract_ids
 from refbank.banks.segments import read_segment, write_segment
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import ShardLayout
@@ -61,6 +62,15 @@ def combine_deltas(
     balances = np.bincount(inverse, np.repeat([1, -1], [len(added), len(removed)]), len(ids))
     vectors = np.concatenate([delta["vectors"] for delta in deltas])
     return vectors[positions[balances > 0]], ids[balances > 0], ids[balances < 0]
+
+
+def read_shard_ids(blobs: BlobStore, layout: ShardLayout) -> VectorIds:
+    """Return the ascending vector IDs of the shard's rows, without indexing its deltas."""
+    ids = ExactIndex.from_arrays(read_segment(blobs, layout.base, _BASE_KIND)).get_row_ids()
+    if not layout.deltas:
+        return ids
+    _, added_ids, removed_ids = combine_deltas(blobs, layout.deltas)
+    return np.sort(np.append(subtract_ids(ids, removed_ids), added_ids))
 
 
 def load_shard(

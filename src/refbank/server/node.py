@@ -24,6 +24,7 @@ from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
@@ -92,6 +93,7 @@ class Node:
             self.coordinator, placement, self._workers, self.tree_runner, merge_thread_count
         )
         self._scheduler = MergeScheduler(services, self.archives, self.backlog, self.disk)
+        self._compactor = Compactor(self.coordinator, placement, self.archives, merge_thread_count)
 
     @property
     def is_admitted(self) -> bool:
@@ -150,6 +152,7 @@ class Node:
                 self.admission.run(),
                 run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
+                run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.reporter.publish_demands, 3.0),
             ]
@@ -159,6 +162,7 @@ class Node:
                     group.create_task(loop)
         finally:
             await self._workers.stop_idle_workers(0.0)
+            await self._compactor.workers.stop_idle_workers(0.0)
             await self.transport.close()
             if self._store is not None:
                 await self._store.close()

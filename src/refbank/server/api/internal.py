@@ -15,6 +15,7 @@ from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat
 from refbank.server.concurrency import start_background_task
 from refbank.server.ledger.archive import Archive, StoreRequest
+from refbank.server.ledger.prepared_compaction import CompactionRequest
 from refbank.server.merging.tree_tasks import TaskRequest
 from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
@@ -38,6 +39,7 @@ class InternalApi:
             Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
             Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
+            Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
             Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
             *(
                 Endpoint(r.method, r.path, cast(Handler, r.handler), NODES)
@@ -76,6 +78,12 @@ class InternalApi:
         await self._node.disk.watch_merge_step(
             (await self._open_archive(request)).store_blobs(message)
         )
+        return web.Response()
+
+    async def store_compaction(self, request: web.Request) -> web.Response:
+        message = await read_message(request, CompactionRequest, _MAX_MESSAGE_BYTES)
+        archive = await self._open_archive(request)
+        await self._node.disk.watch_merge_step(archive.compaction.store_compaction(message))
         return web.Response()
 
     async def send_blob(self, request: web.Request) -> web.StreamResponse:

@@ -22,6 +22,7 @@ from refbank.server.cluster.catalog import Head, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal
 from refbank.server.ledger.collection import GarbageCollector
+from refbank.server.ledger.prepared_compaction import PreparedCompaction
 from refbank.server.ledger.tail import Tail
 from refbank.server.ledger.transfers import BlobFetcher
 from refbank.storage.blobs import MissingBlobError
@@ -47,6 +48,7 @@ class Archive:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
         self.collector = GarbageCollector(store.blobs)
+        self.compaction = PreparedCompaction(self.fetcher)
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
         self._catch_up_lock = asyncio.Lock()
@@ -206,10 +208,15 @@ class Archive:
 
     async def collect_garbage(self) -> None:
         digests = await asyncio.to_thread(self.store.blobs.list_digests)
+        if self.compaction.is_being_written:
+            return
         head = await self.read_head()
         version = self.version
         referenced = await self._list_retained_blobs()
         referenced.update(await asyncio.to_thread(self.store.history.list_permanent_blobs))
+        if head is not None:
+            manifest = await self.read_manifest(head.digest)
+            referenced.update(self.compaction.list_reserved_blobs(manifest))
         await self.collector.delete_unreferenced(
             set(digests) - referenced, head.version if head else 0, version
         )

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from refbank.banks.compaction import Compaction
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
@@ -52,6 +53,7 @@ class Publication:
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
         self.is_committing = False
+        self.compaction: Compaction | None = None  # the one that this version adopts
 
     def _log_step(self, step: str, **details: int) -> None:
         now = time.monotonic()
@@ -91,6 +93,7 @@ class Publication:
         )
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
+        self.compaction = self._archive.compaction.get_stored(self._draft)
         round_count = 0
         while True:
             round_started_at, round_count = time.monotonic(), round_count + 1
@@ -119,6 +122,10 @@ class Publication:
         try:
             draft = await self._build_draft(new, recompute=False)
         except MissingBlobError as error:
+            if self.compaction is not None and error.digest in self.compaction.list_blobs():
+                self._archive.compaction.discard_compaction(self.compaction)
+                self.compaction = None
+                return await self._merge_tail(tail)
             if self._draft is None or error.digest not in self._draft.list_recomputable_blobs():
                 raise
             logger.warning("no reachable node has blob %s; recomputing the bank", error.digest)
@@ -154,6 +161,7 @@ class Publication:
                 time.time(),
                 services.thread_count,
                 recompute=recompute,
+                compaction=self.compaction,
             )
         )
         return draft

@@ -89,6 +89,8 @@ class MergeScheduler:
             has_failed = merge.done() and not merge.cancelled() and merge.exception() is not None
             merge.cancel()
             renewal.cancel()
+            # One attempt, so that a compaction that fails a publication cannot fail the next one.
+            archive.compaction.discard_compaction(publication.compaction)
             await lease.release()
             if has_failed:
                 # The fault may be local. The delay grows until it leaves every other node a turn.

@@ -235,6 +235,8 @@ class BankReplica:
         """Outside the storage group every blob is a cache; keep those of loaded versions."""
         blobs = self.archive.store.blobs
         kept = {d for loaded in self._versions.values() for d in loaded.manifest.list_blobs()}
+        if self.current is not None:
+            kept.update(self.archive.compaction.list_reserved_blobs(self.current.manifest))
 
         def delete_blobs() -> None:
             for digest in set(blobs.list_digests()) - kept:

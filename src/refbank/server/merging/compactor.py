@@ -1,0 +1,115 @@
+"""Prepares new shard bases and routers beside the merges, and ships them before they are used."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from refbank.banks.compaction import Compaction, needs_compaction
+from refbank.errors import UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.manifests import Manifest
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import rank_members
+from refbank.server.concurrency import log_failure
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.archives import Archives
+from refbank.server.ledger.prepared_compaction import CompactionRequest
+from refbank.server.merging.workers import WorkerPool
+from refbank.server.scoring.placement import Placement
+
+# After a failure, as on a full disk, the compactor is idle this much longer than it worked.
+_RETRY_IDLE_RATIO = 3
+
+logger = logging.getLogger(__name__)
+
+
+class Compactor:
+    """Needs no lease: if two nodes compact one version, one of the results is garbage."""
+
+    def __init__(
+        self, coordinator: Coordinator, placement: Placement, archives: Archives, thread_count: int
+    ) -> None:
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._placement, self._archives = placement, archives
+        self._thread_count = max(thread_count // 2, 1)  # leaves cores to a concurrent merge
+        self.workers = WorkerPool()  # not that of the merges, which would wait for its worker
+        self._compact_heads: dict[str, str] = {}  # the digests of heads that need no compaction
+
+    async def compact_banks(self) -> None:
+        """Compact, one at a time, the part types whose preferred merger is this node."""
+        for name in self._archives.list_stored_names():
+            started_at = time.monotonic()
+            try:
+                await self._compact_bank(name)
+            except Exception as error:
+                log_failure(f"compaction of {name}", error)
+                await asyncio.sleep(_RETRY_IDLE_RATIO * (time.monotonic() - started_at))
+        await self.workers.stop_idle_workers()
+
+    async def _compact_bank(self, name: str) -> None:
+        head, started_at = self._catalog.heads.get(name), time.monotonic()
+        if head is None or head.digest == self._compact_heads.get(name):
+            return
+        archive = await self._archives.open_archive(name)
+        group = archive.list_group()
+        writable = rank_members(self._peers.list_writable(group), name)
+        if 2 * len(writable) <= len(group) or writable[0] != self._peers.member:
+            return
+        manifest = await archive.read_manifest(head.digest)
+        if not needs_compaction(manifest):
+            self._compact_heads[name] = head.digest
+        elif archive.compaction.get_stored(manifest) is None:
+            await archive.catch_up(head)
+            compaction = await self._write_compaction(archive, manifest)
+            trigger_failpoint("compaction-before-distribution")
+            await self._distribute_compaction(archive, compaction)
+            seconds = round(time.monotonic() - started_at, 3)
+            fields = {"part_type": name, "version": head.version, "seconds": seconds}
+            logger.info("prepared a compaction", extra={"fields": fields})
+            trigger_failpoint("compaction-after-distribution")
+
+    async def _write_compaction(self, archive: Archive, source: Manifest) -> Compaction:
+        archive.compaction.is_being_written = True
+        try:
+            compaction: Compaction = await archive.fetcher.run_with_blobs(
+                lambda: self.workers.run_function(
+                    archive.name,
+                    "refbank.banks.layout:prepare_compaction",
+                    archive.store.directory,
+                    archive.part_type,
+                    source,
+                    self._thread_count,
+                )
+            )
+        finally:
+            archive.compaction.is_being_written = False
+        archive.compaction.reserve_blobs(compaction)
+        return compaction
+
+    async def _distribute_compaction(self, archive: Archive, compaction: Compaction) -> None:
+        """This node stores it last, so that none of its merges waits for the transfers."""
+        own, group = self._peers.member, archive.list_group()
+        digests = {
+            member: [compaction.shards[i].base for i in shards if i in compaction.shards]
+            for member, shards in self._placement.get_replicas(archive.name).items()
+        } | dict.fromkeys(group, compaction.list_blobs())
+        requests = {
+            member: CompactionRequest(compaction=compaction, digests=blobs, source_id=own.node_id)
+            for member, blobs in digests.items()
+        }
+        others = [member for member in requests if member != own]
+        path = f"/internal/part-types/{archive.name}/compaction"
+        with contextlib.suppress(UnavailableError):  # The adopting draft ships the rest.
+            await call_until_enough(
+                self._peers,
+                "compaction",
+                others,
+                lambda member: self._peers.call_peer(member, "PUT", path, message=requests[member]),
+                lambda stored: 2 * len({own, *stored}.intersection(group)) > len(group),
+                others,
+            )
+        await archive.compaction.store_compaction(requests[own])

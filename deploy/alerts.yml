@@ -84,3 +84,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The data disk of {{ $labels.instance }} is more than 90% full"
+
+      - alert: RefbankDiskFailing
+        expr: refbank_disk_writable == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes to the data disk of {{ $labels.instance }} fail or stall"
+
+      - alert: RefbankCertificateExpiring
+        expr: refbank_certificate_expiry_timestamp_seconds < time() + 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires at
+            {{ $value | humanizeTimestamp }}

@@ -3,10 +3,13 @@
 import os
 import re
 import shutil
+import ssl
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
+from datetime import timedelta
 from html.parser import HTMLParser
 from pathlib import Path
 
@@ -14,6 +17,7 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from refbank.deployment import certificates
 from refbank.testing import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]
@@ -44,15 +48,16 @@ def token(cluster):
     return cluster.create_client().create_credential("reader", "monitor").token
 
 
-def request_text(url, token):
+def request_text(url, token, context=None):
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    with urllib.request.build_opener(*handlers).open(request) as response:
         return response.read().decode()
 
 
-def scrape_samples(endpoint, token):
+def scrape_samples(endpoint, token, context=None):
     """Return {(name, *label values): value}."""
-    families = text_string_to_metric_families(request_text(f"{endpoint}/metrics", token))
+    families = text_string_to_metric_families(request_text(f"{endpoint}/metrics", token, context))
     return {(s.name, *s.labels.values()): s.value for family in families for s in family.samples}
 
 
@@ -179,3 +184,29 @@ def test_a_lost_majority_shows_in_the_metrics_and_on_the_page(cluster, token, tm
         for index in (1, 2):
             cluster.start_node(index)
         cluster.wait_until_ready()
+
+
+def test_a_rolling_restart_applies_renewed_certificates(tmp_path, monkeypatch):
+    monkeypatch.setattr(certificates, "NODE_LIFETIME", timedelta(days=3))
+    with LocalCluster(tmp_path, 3, "etcd", tls=True) as cluster:
+        context = ssl.create_default_context(cafile=cluster.ca_certificate)
+
+        def count_remaining_days(endpoint):
+            samples = scrape_samples(endpoint, cluster.admin_token, context)
+            expires_at = samples["refbank_certificate_expiry_timestamp_seconds", "node"]
+            return round((expires_at - time.time()) / 86400)
+
+        client = cluster.create_client()
+        command = [sys.executable, "-m", "refbank", "cluster", "renew-certificates", "-d", tmp_path]
+        subprocess.run(command, check=True)
+        for index, endpoint in enumerate(cluster.endpoints):
+            assert count_remaining_days(endpoint) == 3
+            cluster.stop_node(index)
+            cluster.start_node(index)
+            cluster.wait_until_ready()
+            client.create_part_type(f"door-{index}", dimension=4, timeout_seconds=120)
+            assert count_remaining_days(endpoint) == 3650
+
+    foreign_certificate = certificates.create_authority().certificate
+    (tmp_path / "nodes/node-0/node.crt").write_bytes(foreign_certificate)
+    assert "not issued by" in subprocess.run(command, capture_output=True, text=True).stderr

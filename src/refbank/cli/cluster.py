@@ -11,7 +11,7 @@ import typer
 
 from refbank.cli import members as member_commands
 from refbank.cli.options import DEFAULT_CONFIG, DEFAULT_DIRECTORY, DirectoryOption, JsonOption
-from refbank.cli.output import create_progress, print_json, print_table
+from refbank.cli.output import create_progress, format_time, print_json, print_table
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.processes import NodeProcess, wait_until_ready, warm_kernel_cache
@@ -167,3 +167,20 @@ def initialize_cluster(
     cluster = ClusterDirectory(directory)
     cluster.create_cluster(members, metadata)
     _print_cluster(cluster, as_json)
+
+
+@application.command("renew-certificates")
+def renew_certificates(
+    directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Extend node.crt in every bundle. Keys, tokens and the stations' files stay valid."""
+    cluster = ClusterDirectory(directory)
+    expiry_times = {
+        member.node_id: cluster.renew_certificate(member.node_id).timestamp()
+        for member in cluster.read_description().members
+    }
+    if as_json:
+        print_json({"expires_at": expiry_times})
+        return
+    print_table(["Node", "Expires"], [(n, format_time(t)) for n, t in expiry_times.items()])
+    print("\nCopy each node.crt to its node, then restart the nodes one at a time.")

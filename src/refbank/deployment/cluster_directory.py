@@ -11,12 +11,18 @@ from __future__ import annotations
 
 import secrets
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from refbank.deployment.certificates import KeyPair, create_authority, issue_node_certificate
+from refbank.deployment.certificates import (
+    KeyPair,
+    create_authority,
+    issue_node_certificate,
+    renew_node_certificate,
+)
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
 from refbank.errors import ConflictError, NotFoundError
 from refbank.files import create_directory, write_file_atomically
@@ -141,6 +147,14 @@ class ClusterDirectory:
         write_config_file(path, {**msgspec.toml.decode(path.read_bytes()), **overrides})
         read_node_config(path)
 
+    def renew_certificate(self, node_id: str) -> datetime:
+        """Extend the certificate in the node's bundle, and return its new expiry."""
+        path = self.get_bundle_directory(node_id) / "node.crt"
+        return renew_node_certificate(self._read_authority(), path)
+
+    def _read_authority(self) -> KeyPair:
+        return KeyPair(self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes())
+
     def _write_description(self, members: Sequence[Member], metadata: MetadataKind) -> None:
         description = ClusterDescription(
             format_version=CLUSTER_FORMAT_VERSION, metadata=metadata, members=tuple(members)
@@ -151,9 +165,7 @@ class ClusterDirectory:
         self, member: Member, members: Sequence[Member], metadata: MetadataKind
     ) -> Path:
         """Return the node's new data directory."""
-        authority = KeyPair(
-            self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes()
-        )
+        authority = self._read_authority()
         key_pair = issue_node_certificate(authority, member.node_id, [get_host(member)])
         config = {
             "node_id": member.node_id,

@@ -103,16 +103,29 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
     )
 
 
-@dataclass(frozen=True)
-class _Snapshot(Collector):
+@dataclass(frozen=True, kw_only=True)
+class NodeMetrics(Collector):
     status: ClusterStatus | None
-    stations: Mapping[str, Sequence[StationStatus]]
+    stations: Mapping[str, Sequence[StationStatus]]  # by part type
+    certificate_expiry_times: Mapping[str, float]
+    can_write: bool
     disk_free_ratio: float
     scoring_utilization: float
 
     def collect(self) -> Iterator[Metric]:
         yield GaugeMetricFamily(
             "refbank_disk_free_ratio", "Free share of the data disk.", self.disk_free_ratio
+        )
+        yield GaugeMetricFamily(
+            "refbank_disk_writable",
+            "0 while writes to the data disk fail or stall.",
+            self.can_write,
+        )
+        yield _create_gauge(
+            "refbank_certificate_expiry_timestamp_seconds",
+            "Expiry of the certificates that the node loaded when it started.",
+            ["certificate"],
+            [([name], expires_at) for name, expires_at in self.certificate_expiry_times.items()],
         )
         yield GaugeMetricFamily(
             "refbank_scoring_utilization_ratio",
@@ -133,13 +146,6 @@ class _Snapshot(Collector):
             yield from _collect_cluster(self.status)
 
 
-def encode_metrics(
-    status: ClusterStatus | None,
-    stations: Mapping[str, Sequence[StationStatus]],
-    *,
-    disk_free_ratio: float,
-    scoring_utilization: float,
-) -> bytes:
-    """Return the text exposition. `stations` is by part type."""
-    snapshot = _Snapshot(status, stations, disk_free_ratio, scoring_utilization)
-    return generate_latest() + generate_latest(snapshot)
+def encode_metrics(metrics: NodeMetrics) -> bytes:
+    """Return the text exposition of `metrics`, the request counters and the process."""
+    return generate_latest() + generate_latest(metrics)

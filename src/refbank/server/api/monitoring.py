@@ -6,12 +6,15 @@ import asyncio
 import functools
 import shutil
 from importlib import resources
+from pathlib import Path
 
 from aiohttp import web
+from cryptography import x509
 
+from refbank.errors import InvalidInputError
 from refbank.protocol.messages import StationStatus
 from refbank.server.api.routes import READERS, Endpoint
-from refbank.server.metrics import encode_metrics
+from refbank.server.metrics import NodeMetrics, encode_metrics
 from refbank.server.node import Node
 
 _PAGE_FILES = {
@@ -35,9 +38,23 @@ async def _get_page_file(name: str, content_type: str, _: web.Request) -> web.Re
     return web.Response(text=text, content_type=content_type, headers=_PAGE_HEADERS)
 
 
+def _read_expiry_time(path: Path) -> float:
+    """Return the earliest expiry of the certificates in `path`, in Unix seconds."""
+    try:
+        certificates = x509.load_pem_x509_certificates(path.read_bytes())
+    except ValueError as error:
+        raise InvalidInputError(f"{path} holds no valid PEM certificate") from error
+    return min(certificate.not_valid_after_utc for certificate in certificates).timestamp()
+
+
 class MonitoringApi:
     def __init__(self, node: Node) -> None:
         self._node = node
+        # Read once: the listener uses a renewed file only after a restart.
+        self._certificate_expiry_times = {
+            "node": _read_expiry_time(node.config.certificate),
+            "authority": _read_expiry_time(node.config.ca_certificate),
+        }
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -62,11 +79,13 @@ class MonitoringApi:
         is_voter = node.peers.member in node.catalog.list_voters()
         status = await node.reporter.create_status() if is_voter else None
         disk = shutil.disk_usage(node.config.data_directory)
-        body = await asyncio.to_thread(
-            encode_metrics,
-            status,
-            await self._list_stored_stations(),
+        metrics = NodeMetrics(
+            status=status,
+            stations=await self._list_stored_stations(),
+            certificate_expiry_times=self._certificate_expiry_times,
+            can_write=node.disk.can_write,
             disk_free_ratio=disk.free / disk.total,
             scoring_utilization=node.scoring.executor.get_utilization(),
         )
+        body = await asyncio.to_thread(encode_metrics, metrics)
         return web.Response(body=body, headers={"Content-Type": _METRICS_TYPE})

@@ -136,6 +136,13 @@ class AsyncClient:
         scorer = self._get_scorer(part_type)
         return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids)
 
+    async def prepare_scoring(self, part_type: str) -> None:
+        """Start to connect to the replicas, so that the first part waits for no handshake.
+
+        Returns at once, also while the cluster is unreachable. `Station` calls it when it opens.
+        """
+        self._get_scorer(part_type).start_preparation()
+
     async def get_floor(self, part_type: str) -> tuple[int, str] | None:
         """Return the highest (version, digest) that this client has scored on or waited for."""
         return self._get_scorer(part_type).floor

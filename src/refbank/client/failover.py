@@ -49,6 +49,9 @@ class NodeHealth:
     def record_utilization(self, url: str, utilization: float) -> None:
         self._utilizations[url] = (utilization, time.monotonic())
 
+    def record_connection(self, url: str) -> None:
+        self._utilizations.setdefault(url, (0.0, -float("inf")))
+
     def is_unreachable(self, url: str) -> bool:
         return self._silence_counts[url] > 0 and self._penalty_ends[url] > time.monotonic()
 

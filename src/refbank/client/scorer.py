@@ -13,6 +13,7 @@ import numpy as np
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.client.failover import retry_until_timeout
 from refbank.client.fan_out import FanOut
+from refbank.client.preconnection import connect_to_replicas
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.messages import Route
@@ -32,11 +33,12 @@ _RETRY_TOKENS_PER_ANSWER = 0.05
 
 class Scorer:
     def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
-        self._connection, self._part_type = connection, part_type
+        self._connection, self._part_type, self._site = connection, part_type, site
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
         self._route: Route | None = None
         self._route_url: str | None = None  # reused until a failure, to save TLS handshakes
         self._refresh_task: asyncio.Task[None] | None = None
+        self._preparation: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
@@ -54,13 +56,21 @@ class Scorer:
         if is_due and (self._refresh_task is None or self._refresh_task.done()):
             self._refresh_task = asyncio.create_task(self._refresh_route_quietly())
 
+    def start_preparation(self) -> None:
+        async def prepare_scoring() -> None:
+            await self._refresh_route_quietly()
+            if self._route is not None:
+                await connect_to_replicas(self._connection, self._route, self._site)
+
+        if self._preparation is None or self._preparation.done():
+            self._preparation = asyncio.create_task(prepare_scoring())
+
     async def read_version_file(self, version: int, name: str) -> bytes:
         path = format_path(self._part_type, "versions", version, name)
         return (await self._connection.request_once("GET", path))[1]
 
     async def close(self) -> None:
-        if self._refresh_task is not None:
-            await cancel_tasks([self._refresh_task])
+        await cancel_tasks([task for task in (self._refresh_task, self._preparation) if task])
         await self._fan_out.close()
 
     async def _refresh_route(self) -> None:

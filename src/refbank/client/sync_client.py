@@ -98,6 +98,7 @@ class Client:
         self._thread.join()
 
     score_patches = _make_blocking(AsyncClient.score_patches)
+    prepare_scoring = _make_blocking(AsyncClient.prepare_scoring)
     get_floor = _make_blocking(AsyncClient.get_floor)
     raise_floor = _make_blocking(AsyncClient.raise_floor)
     create_part_type = _make_blocking(AsyncClient.create_part_type)

@@ -68,7 +68,8 @@ class StreamPool:
         return reply
 
     async def _take_stream(self) -> PooledStream:
-        while self._idle and time.monotonic() - self._idle[0].used_at > IDLE_SECONDS:
+        # The newest stream stays open, so that the first part after a break needs no handshake.
+        while len(self._idle) > 1 and time.monotonic() - self._idle[0].used_at > IDLE_SECONDS:
             self._idle.popleft().close()
         while True:
             while self._idle:

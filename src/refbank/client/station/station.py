@@ -123,6 +123,7 @@ class Station:
             self._floor = VersionFloor(directory / "floor")
             if self._floor.value is not None and self._floor.value[0] > 0:
                 client.raise_floor(part_type, *self._floor.value)
+            client.prepare_scoring(part_type)
             # The disk may be an old one, whose floor is below versions that the station has seen.
             with contextlib.suppress(UnavailableError):
                 self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)

@@ -64,10 +64,9 @@ class _ScoringLoad:
 
     async def run_stations(self, station_indices: range) -> None:
         part_type_indices = assign_part_types(self._scenario).tolist()
-        stations = [
-            _StationState(index, part_type_indices[index], [create_async_client(self._run.config)])
-            for index in station_indices
-        ]
+        stations = [_StationState(index, part_type_indices[index], []) for index in station_indices]
+        for station in stations:
+            await self._start_station(station)
         gc.freeze()
         await asyncio.gather(*map(self._run_station, stations))
         self.recording.encoded_parts = np.array(self._parts, PART_DTYPE).tobytes()
@@ -80,18 +79,19 @@ class _ScoringLoad:
                 if seconds // self._scenario.shift_seconds > shift_index:
                     shift_index = seconds // self._scenario.shift_seconds
                     await self._run.sleep_until(shift_index * self._scenario.shift_seconds)
-                    await self._restart_station(station)
+                    await self._start_station(station)
                 await self._run.sleep_until(seconds)
                 tasks.create_task(self._score_part(station, number + station.index, seconds))
         for client in station.clients:
             await client.close()
 
-    async def _restart_station(self, station: _StationState) -> None:
-        """Keep only the version floor, as a restarted `Station` does."""
+    async def _start_station(self, station: _StationState) -> None:
+        """Open a new client as `Station` does. Only the version floor survives a restart."""
         client = create_async_client(self._run.config)
+        name = self._scenario.format_part_type(station.part_type_index)
         if (result := station.latest_result) is not None:
-            name = self._scenario.format_part_type(station.part_type_index)
             await client.raise_floor(name, result.version, result.digest)
+        await client.prepare_scoring(name)
         station.clients.append(client)
 
     async def _score_part(self, station: _StationState, number: int, seconds: float) -> None:

@@ -39,7 +39,7 @@ class SimulatedCluster:
             )
             catalog.heads[name] = SimpleNamespace(version=1, digest="", row_count=1024)
         self._memory_bytes = 4 * Demand(part_type, 1024, 0).shard_bytes
-        self.ready, self.starting, self.hosts = [], [], {}
+        self.ready, self.starting, self.draining, self.hosts = [], [], [], {}
         for member in MEMBERS:
             peers = Mock(member=member, get_state=self.get_state)
             host = self.hosts[member] = ShardHost(
@@ -49,10 +49,11 @@ class SimulatedCluster:
             host.replicas = {name: InstantReplica(archive, peers, None, 1) for name in NAMES}
 
     def get_state(self, member):
-        if member not in self.ready + self.starting:
+        if member not in self.ready + self.starting + self.draining:
             return None
         fields = {field.name: 1 for field in msgspec.structs.fields(NodeState)}
         fields["can_score"], fields["is_starting"] = member in self.ready, member not in self.ready
+        fields["is_draining"] = member in self.draining
         fields["shard_memory_bytes"] = self._memory_bytes
         return NodeState(**fields | {"loaded": self.hosts[member].list_loaded_shards()})
 
@@ -92,3 +93,32 @@ def test_staggered_start_bounds_memory_and_never_drops_a_last_replica(simulated_
             assert max(map(len, held_names)) <= 6
             assert served_names <= (served_names := set().union(*held_names))
     assert served_names == set(NAMES)
+
+
+def stop_members(simulated_cluster, members):
+    simulated_cluster.ready = [member for member in MEMBERS if member not in members]
+    for draining in (members, [], [], []):
+        simulated_cluster.draining = draining
+        simulated_cluster.update_shards()
+
+
+def list_served_names(simulated_cluster):
+    return sorted(n for m in simulated_cluster.ready for n in simulated_cluster.list_held_names(m))
+
+
+def test_banks_of_a_stopped_node_move_only_if_it_stays_down(simulated_cluster, monkeypatch):
+    stop_members(simulated_cluster, [])
+    stop_members(simulated_cluster, MEMBERS[:1])
+    stopped_names = simulated_cluster.list_held_names(MEMBERS[0])
+    assert stopped_names
+    assert sorted(list_served_names(simulated_cluster) + stopped_names) == sorted(2 * NAMES)
+    monkeypatch.setattr("refbank.server.scoring.placement._RESTART_SECONDS", 0.0)
+    simulated_cluster.update_shards()
+    assert list_served_names(simulated_cluster) == sorted(2 * NAMES)
+
+
+def test_bank_is_loaded_at_once_when_all_of_its_replicas_stop(simulated_cluster):
+    stop_members(simulated_cluster, [])
+    holders = [m for m in MEMBERS if "p0" in simulated_cluster.list_held_names(m)]
+    stop_members(simulated_cluster, holders)
+    assert set(list_served_names(simulated_cluster)) == set(NAMES)

@@ -58,6 +58,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     shard_memory_bytes: int
     loaded: dict[str, LoadedShards]
     is_starting: bool = False  # it is compiling or loading its kernels
+    is_draining: bool = False  # it was asked to stop
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import time
 from collections.abc import Collection
 
 import msgspec
@@ -12,10 +13,11 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Catalog
-from refbank.server.cluster.peers import Peers, rank_members
+from refbank.server.cluster.peers import NodeState, Peers, rank_members
 from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
 
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
+_RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards
 
 
 class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,37 +25,54 @@ class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
     shards: tuple[int, ...]
 
 
+def _create_host(member: Member, state: NodeState) -> Host:
+    loaded_counts = {name: len(loaded.shards) for name, loaded in state.loaded.items()}
+    return Host(member, state.core_count, state.shard_memory_bytes, loaded_counts)
+
+
 class Placement:
     def __init__(self, catalog: Catalog, peers: Peers) -> None:
         self._catalog, self._peers = catalog, peers
         self._plans: dict[str, tuple[object, dict[str, Assignment]]] = {}
+        self._stopped: dict[Member, tuple[NodeState, float]] = {}
 
     def get_pools(self) -> dict[Member, str]:
         members = self._catalog.list_members()
         central_sites = {member.site for member in members if member.group is not None}
         return {m: CENTRAL_POOL if m.site in central_sites else m.site for m in members}
 
+    def _find_restarting_host(self, member: Member) -> Host | None:
+        """Return `member` as it was when it recently stopped, if others serve all of its shards.
+
+        It then stays in the plan. Otherwise a rolling restart would copy every bank twice.
+        """
+        state, now = self._peers.get_state(member), time.monotonic()
+        if state is not None and state.is_draining:
+            self._stopped[member] = (state, now)
+        if member not in self._stopped:
+            return None
+        stopped_state, stopped_at = self._stopped[member]
+        if now - stopped_at > _RESTART_SECONDS or not (state or stopped_state).can_load:
+            del self._stopped[member]
+            return None
+        for name, loaded in stopped_state.loaded.items():
+            if set(loaded.shards).difference(*(r.shards for r in self.list_replicas(name))):
+                return None
+        return _create_host(member, stopped_state)
+
     def _list_hosts(self, pool: str, excluded: Collection[Member]) -> list[Host]:
-        states = {
-            member: state
-            for member, member_pool in self.get_pools().items()
-            if member_pool == pool
-            and member not in excluded
-            and (state := self._peers.get_state(member))
+        loading: list[Host] = []
+        failing: list[Host] = []
+        for member, member_pool in self.get_pools().items():
+            if member_pool != pool or member in excluded or member.is_spare:
+                continue
+            if host := self._find_restarting_host(member):
+                loading.append(host)
             # When many nodes start together, the first one must not be assigned every bank.
-            and (state.can_score or state.is_starting)
-        }
+            elif (s := self._peers.get_state(member)) and (s.can_score or s.is_starting):
+                (loading if s.can_load else failing).append(_create_host(member, s))
         # A node that cannot load new versions serves its old ones until others have taken over.
-        loading = {member: state for member, state in states.items() if state.can_load}
-        hosts = [
-            Host(
-                m,
-                s.core_count,
-                s.shard_memory_bytes,
-                {name: len(loaded.shards) for name, loaded in s.loaded.items()},
-            )
-            for m, s in (loading or states).items()
-        ]
+        hosts = loading or failing
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts
 

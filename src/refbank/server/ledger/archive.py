@@ -29,6 +29,7 @@ from refbank.storage.blobs import MissingBlobError
 
 RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
+_FULL_REPAIRS_PER_SECOND = 1.5  # of all nodes together; each costs the voters two transactions
 
 
 logger = logging.getLogger(__name__)
@@ -78,7 +79,7 @@ class Archive:
         await self.fetcher.fetch_blobs(request.digests, request.source_id)
         # A blob that was already present may come from a writer that has not yet synced.
         await asyncio.to_thread(sync_directory, self.store.blobs.directory)
-        if not self._peers.list_admitted([self._peers.member]):
+        if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
             raise UnavailableError("the node is still catching up")
 
     async def replicate_blobs(
@@ -202,8 +203,9 @@ class Archive:
         if is_complete:
             delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
             self._repaired_corrupt_count = corrupt_count
+            copy_count = len(self._catalog.part_types) * len(self.list_group())
             self._full_repair_due_at = started_at + max(
-                _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds
+                _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds, copy_count / _FULL_REPAIRS_PER_SECOND
             )
 
     async def collect_garbage(self) -> None:

@@ -15,6 +15,7 @@ import psutil
 import pytest
 
 from refbank import Client
+from refbank.deployment.topology import NodeSpec
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.testing import LocalCluster
@@ -252,3 +253,37 @@ def test_recovery_replaces_a_lost_sqlite_file(tmp_path):
         wait_until(lambda: client.get_manifest("a").version == report["epoch"])
         assert publish_vectors(client, 3) == report["epoch"] + 1
         check_bank(client, [1, 2, 3])
+
+
+def test_spare_replaces_a_lost_voter_and_keeps_its_roles_on_an_empty_disk(tmp_path):
+    nodes = [NodeSpec()] * 3 + [NodeSpec(storage=False, scoring=False)]
+    overrides = {"replacement_delay_seconds": 10}
+    with LocalCluster(
+        tmp_path, metadata="etcd", nodes=nodes, config_overrides=overrides
+    ) as cluster:
+        client = cluster.create_client()
+
+        def list_admitted_voters():
+            nodes = client.get_status().nodes
+            return [n.member.node_id for n in nodes if n.member.is_voter and n.admitted]
+
+        def has_spare_joined():
+            has_etcd_data = (cluster.get_data_directory(3) / "etcd").exists()
+            return has_etcd_data and list_admitted_voters() == ["node-1", "node-2", "node-3"]
+
+        publish_vectors(client, 1)
+        cluster.kill_node(0)
+        wait_until(has_spare_joined)
+
+        cluster.kill_node(3)
+        wait_until(lambda: "node-3" not in list_admitted_voters())
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_node(3)
+        wait_until(has_spare_joined)
+
+        cluster.kill_node(1)  # Every majority now includes the former spare.
+        cluster.start_node(0)  # The replaced node must not count.
+        publish_vectors(client, 2)
+        exported = client.export_vectors("a")
+        assert {*map(bytes, exported)} == {bytes(v) for s in (1, 2) for v in create_vectors(s)}
+        assert "node-0" not in [node.member.node_id for node in client.get_status().nodes]

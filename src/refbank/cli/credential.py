@@ -64,7 +64,7 @@ def create_credential(
     if ca_certificate is not None:
         write_file_atomically(certificate_path, ca_certificate.read_bytes())
     site_urls = [member.url for member in members if member.site == site]
-    storage_urls = [member.url for member in members if member.group is not None]
+    storage_urls = [m.url for m in members if m.group is not None or m.is_spare]
     write_config_file(
         config_path,
         ClientConfig(

@@ -42,6 +42,14 @@ NewNodeIdOption = Annotated[
 ]
 
 
+def _open_cluster(directory: Path) -> ClusterDirectory:
+    cluster = ClusterDirectory(directory)
+    if any(member.is_spare for member in cluster.read_description().members):
+        with open_client(cluster.client_config_path) as client:
+            cluster.update_roles([node.member for node in client.get_status().nodes])
+    return cluster
+
+
 def _get_member(cluster: ClusterDirectory, node_id: str) -> Member:
     for member in cluster.read_description().members:
         if member.node_id == node_id:
@@ -141,7 +149,7 @@ def add_node(
         scoring=scoring,
         voting=voting,
     )
-    cluster = ClusterDirectory(directory)
+    cluster = _open_cluster(directory)
     _add_member(cluster, _plan_member(cluster, spec), None, as_json)
 
 
@@ -152,7 +160,7 @@ def remove_node(
     as_json: JsonOption = False,
 ) -> None:
     """Remove a running or dead node, once the others hold its data. Its files stay."""
-    cluster = ClusterDirectory(directory)
+    cluster = _open_cluster(directory)
     _unregister_member(cluster, _get_member(cluster, node_id))
     cluster.remove_member(node_id)
     cluster.update_client_endpoints()
@@ -173,7 +181,7 @@ def replace_node(
     as_json: JsonOption = False,
 ) -> None:
     """Remove a node, and add a new one with the same roles, site and group."""
-    cluster = ClusterDirectory(directory)
+    cluster = _open_cluster(directory)
     old = _get_member(cluster, node_id)
     spec = msgspec.structs.replace(
         parse_address(address or urlsplit(old.url).netloc),

@@ -135,6 +135,12 @@ class ClusterDirectory:
         members = [member for member in description.members if member.node_id != node_id]
         self._write_description(members, description.metadata)
 
+    def update_roles(self, current_members: Sequence[Member]) -> None:
+        """Record the roles that the running cluster has assigned to spares."""
+        description, current = self.read_description(), {m.node_id: m for m in current_members}
+        members = [current.get(member.node_id, member) for member in description.members]
+        self._write_description(members, description.metadata)
+
     def update_client_endpoints(self) -> None:
         """Make the administrator's client configuration list the current members."""
         config = msgspec.toml.decode(self.client_config_path.read_bytes())

@@ -33,7 +33,7 @@ from refbank.server.admission.stores import create_ssl_context
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.admission.wal import list_wal_files
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, Head, decode_head
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
@@ -43,6 +43,7 @@ from refbank.server.cluster.peers import (
     NodeState,
     Peers,
 )
+from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
 from refbank.server.ledger.archives import Archives
@@ -84,7 +85,7 @@ async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
 class _Recovery:
     def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
         self._config, self._transport, self._work_directory = config, transport, work_directory
-        self._catalog = Catalog(config.data_directory / "catalog", config.members)
+        self._catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
         self._node_state = NodeState(
             boot_id="recovery",
             node_id=config.node_id,
@@ -324,6 +325,7 @@ def _get_contribution_id(tail_record: Record) -> str:
 
 async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) -> RecoveryReport:
     """Make the stopped node of `config` the source of a new store without `lost_node_ids`."""
+    config = apply_assigned_roles(config)
     if not config.member.is_voter:
         raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
     token = issue_credential(config.read_secret(), "node", config.node_id).token

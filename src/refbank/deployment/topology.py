@@ -15,6 +15,7 @@ from msgspec import Meta
 from refbank.errors import InvalidInputError
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member
+from refbank.server.config import format_etcd_urls
 
 MetadataKind = Literal["sqlite", "etcd"]
 
@@ -31,7 +32,7 @@ class NodeSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     node_id: str | None = None  # default: node-<index>
     site: str = "main"
     storage: bool = True
-    scoring: bool = True
+    scoring: bool = True  # a node with neither role is a spare
     group: str = "main"  # storage group
     voting: bool | None = None  # default: all storage nodes, or the first 5 of more than 7
 
@@ -92,22 +93,21 @@ def create_member(
         )
     node_id = validate_name(node_id if node.node_id is None else node.node_id, "node_id")
     port, voting = node.port or port, voting if node.voting is None else node.voting
-    if not node.storage and (voting or not node.scoring):
-        raise InvalidInputError(
-            f"node_id={node_id!r} has storage=false; expected scoring=true and voting=false"
-        )
+    if not node.storage and voting:
+        raise InvalidInputError(f"node_id={node_id!r} has storage=false; expected voting=false")
     host = f"[{node.host}]" if ":" in node.host else node.host.lower()
     scheme = "https" if tls or not is_loopback_host(node.host) else "http"
-    has_etcd = voting and metadata == "etcd"
+    url = f"{scheme}://{host}:{port}"
+    client_url, peer_url = format_etcd_urls(url) if voting and metadata == "etcd" else (None, None)
     return Member(
         node_id=node_id,
-        url=f"{scheme}://{host}:{port}",
+        url=url,
         group=validate_name(node.group, "group") if node.storage else None,
         voting=voting,
         scoring=node.scoring,
         site=validate_name(node.site, "site"),
-        etcd_client_url=f"https://{host}:{port + 1}" if has_etcd else None,
-        etcd_peer_url=f"https://{host}:{port + 2}" if has_etcd else None,
+        etcd_client_url=client_url,
+        etcd_peer_url=peer_url,
     )
 
 

@@ -69,6 +69,11 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     def is_voter(self) -> bool:
         return self.voting and self.group is not None
 
+    @property
+    def is_spare(self) -> bool:
+        """A node without a role waits to replace a storage node."""
+        return self.group is None and not self.scoring
+
 
 class Replica(msgspec.Struct, frozen=True, kw_only=True):
     url: str

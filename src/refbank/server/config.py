@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from pathlib import Path
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta
@@ -38,6 +39,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     scoring_thread_count: PositiveInt | None = None  # default: one for each available core
     merge_thread_count: PositiveInt | None = None  # likewise, at the lowest priority
     shard_memory_bytes: PositiveInt | None = None  # default: half of the machine's memory
+    replacement_delay_seconds: PositiveInt = 600  # until a spare replaces an unreachable node
 
     def __post_init__(self) -> None:
         for member in self.members:
@@ -59,6 +61,12 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         for field in ("secret_file", "ca_certificate", "certificate", "private_key"):
             if not (path := getattr(self, field)).read_bytes().strip():
                 raise InvalidInputError(f"{field}={path} is empty")
+
+
+def format_etcd_urls(node_url: str) -> tuple[str, str]:
+    """Return etcd's client and peer URLs, which use the two ports after that of `node_url`."""
+    host, _, port = urlsplit(node_url).netloc.rpartition(":")
+    return f"https://{host}:{int(port) + 1}", f"https://{host}:{int(port) + 2}"
 
 
 def read_node_config(path: Path) -> NodeConfig:

@@ -24,8 +24,9 @@ from threadpoolctl import threadpool_limits
 
 from refbank.files import lock_directory
 from refbank.server.api.application import create_application
+from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.config import NodeConfig, read_node_config
-from refbank.server.logs import configure_logging
+from refbank.server.logs import configure_logging, log_loop_error
 from refbank.server.node import Node
 
 _DRAIN_SECONDS = 1.0
@@ -52,8 +53,10 @@ def _configure_process() -> None:
     sys.setswitchinterval(0.0005)
 
 
-async def _serve_requests(config: NodeConfig) -> None:
+async def _serve_requests(config: NodeConfig) -> bool:
+    """Return whether the node must restart."""
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
+    loop.set_exception_handler(log_loop_error)
     loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
@@ -77,8 +80,8 @@ async def _serve_requests(config: NodeConfig) -> None:
             await site.start()
     gc.freeze()
     running = asyncio.create_task(node.run())
-    running.add_done_callback(lambda _: stop_requested.set())
-    await stop_requested.wait()
+    stopping = asyncio.create_task(stop_requested.wait())
+    await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
     node.is_draining = True
     node.peers.own_state_changed.notify()
     await asyncio.sleep(_DRAIN_SECONDS)
@@ -86,6 +89,7 @@ async def _serve_requests(config: NodeConfig) -> None:
     running.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await running
+    return not stop_requested.is_set()
 
 
 def run_node(config_path: Path) -> None:
@@ -95,7 +99,9 @@ def run_node(config_path: Path) -> None:
     configure_logging(config.node_id)
     _configure_process()
     with lock_directory(config.data_directory, "node"):
-        uvloop.run(_serve_requests(config))
+        must_restart = uvloop.run(_serve_requests(apply_assigned_roles(config)))
+    if must_restart:
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 if __name__ == "__main__":

@@ -16,9 +16,11 @@ from refbank.protocol.messages import Credential
 from refbank.protocol.transport import Transport
 from refbank.search import compile_kernels
 from refbank.server.admission import Admission, open_metadata_store
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
+from refbank.server.cluster.spares import Spare
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
@@ -53,7 +55,7 @@ class Node:
 
         token = issue_credential(self.cluster_secret, "node", config.node_id).token
         self.transport = Transport(token, config.ca_certificate)
-        self.catalog = Catalog(config.data_directory / "catalog", config.members)
+        self.catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
         self.peers = Peers(config.member, self.catalog, self.transport, self.get_state)
         has_storage = config.member.group is not None
         self._store = (
@@ -97,7 +99,11 @@ class Node:
 
     @property
     def is_admitted(self) -> bool:
-        return self.admission.is_admitted if self.admission else self.peers.has_completed_round
+        if self.admission is not None:
+            return self.admission.is_admitted
+        # A spare that has been assigned to a group must first restart and catch up.
+        member = self.catalog.members.get(self.config.node_id, self.peers.member)
+        return self.peers.has_completed_round and member.group is None
 
     @property
     def is_ready(self) -> bool:
@@ -125,6 +131,7 @@ class Node:
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
             is_starting=not self._has_kernels,
+            is_draining=self.is_draining,
         )
 
     async def _compile_kernels(self) -> None:
@@ -134,7 +141,7 @@ class Node:
         logger.info("kernels are compiled")
 
     async def run(self) -> None:
-        """Run until cancelled."""
+        """Run until cancelled. A spare returns once it must restart with new roles."""
         peers, changed = self.peers, self.catalog.changed
         loops = [
             self._compile_kernels(),
@@ -156,10 +163,19 @@ class Node:
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.reporter.publish_demands, 3.0),
             ]
-        try:
+
+        async def run_loops() -> None:
             async with asyncio.TaskGroup() as group:
                 for loop in loops:
                     group.create_task(loop)
+
+        activities = [run_loops()]
+        if self.config.member.is_spare:
+            spare = Spare(self.catalog, peers, self.config.replacement_delay_seconds)
+            loops.append(run_periodically(spare.request_replacement, 1.0))
+            activities.append(retry_until_available("saving roles", spare.wait_until_assigned))
+        try:
+            await run_until_first_ends(*activities)
         finally:
             await self._workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)

@@ -107,6 +107,9 @@ class Admission:
     async def remove_member(self, node_id: str) -> None:
         await self._membership.remove_member(node_id)
 
+    async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
+        await self._membership.replace_with_spare(failed_id, spare_id)
+
     async def run(self) -> None:
         """Run until cancelled, which stops etcd."""
         try:

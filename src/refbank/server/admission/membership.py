@@ -16,6 +16,7 @@ from refbank.server.admission.etcd_cluster import EtcdCluster
 from refbank.server.admission.exchange import ProgressExchange
 from refbank.server.admission.stores import GetMembers
 from refbank.server.cluster import keys
+from refbank.server.config import format_etcd_urls
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
 REPAIR_PATH = "/internal/admission/repair"
@@ -49,6 +50,18 @@ def _list_quorum_sets(members: Sequence[Member], changed: Member) -> dict[str, s
 
 def _has_majority(node_ids: set[str], present_ids: set[str]) -> bool:
     return 2 * len(node_ids & present_ids) > len(node_ids)
+
+
+def _assign_roles(spare: Member, failed: Member) -> Member:
+    client_url, peer_url = format_etcd_urls(spare.url) if failed.etcd_peer_url else (None, None)
+    return msgspec.structs.replace(
+        spare,
+        group=failed.group,
+        voting=failed.voting,
+        scoring=failed.scoring,
+        etcd_client_url=client_url,
+        etcd_peer_url=peer_url,
+    )
 
 
 class Membership:
@@ -150,35 +163,62 @@ class Membership:
             f"only {repaired_count} of the {len(group)} remaining nodes hold all blobs of the group"
         )
 
+    async def _prepare_removal(
+        self, members: list[Member], removed: Member, seen: TransactionResult
+    ) -> None:
+        """Return once the others have a majority and all blobs without storage node `removed`."""
+        node_id, remaining = removed.node_id, [member for member in members if member != removed]
+        is_group_used = any(
+            msgspec.json.decode(record.value, type=PartType).group == removed.group
+            for key, record in seen.records.items()
+            if key.startswith(keys.PART_TYPES)
+        )
+        admitted_ids = await self._find_admitted_ids(members, removed)
+        for name, node_ids in _list_quorum_sets(remaining, removed).items():
+            is_needed = is_group_used or not name.startswith("group=")
+            if is_needed and not _has_majority(node_ids, admitted_ids):
+                # If the majority is missing anyway, as during a restart, a retry can succeed.
+                has_quorum = _has_majority(node_ids | {node_id}, admitted_ids)
+                error_type = ConflictError if has_quorum else UnavailableError
+                raise error_type(
+                    f"removing node {node_id} would leave {name} without a majority: "
+                    f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
+                )
+        if is_group_used:
+            await self._require_complete_copies(
+                [member for member in remaining if member.group == removed.group]
+            )
+
     async def remove_member(self, node_id: str) -> None:
         async def delete_member(members: list[Member], seen: TransactionResult) -> list[Member]:
-            remaining = [member for member in members if member.node_id != node_id]
             removed = next((member for member in members if member.node_id == node_id), None)
-            if removed is None or removed.group is None:
-                return remaining
-            is_group_used = any(
-                msgspec.json.decode(record.value, type=PartType).group == removed.group
-                for key, record in seen.records.items()
-                if key.startswith(keys.PART_TYPES)
-            )
-            admitted_ids = await self._find_admitted_ids(members, removed)
-            for name, node_ids in _list_quorum_sets(remaining, removed).items():
-                is_needed = is_group_used or not name.startswith("group=")
-                if is_needed and not _has_majority(node_ids, admitted_ids):
-                    # If the majority is missing anyway, as during a restart, a retry can succeed.
-                    has_quorum = _has_majority(node_ids | {node_id}, admitted_ids)
-                    error_type = ConflictError if has_quorum else UnavailableError
-                    raise error_type(
-                        f"removing node {node_id} would leave {name} without a majority: "
-                        f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
-                    )
-            if is_group_used:
-                await self._require_complete_copies(
-                    [member for member in remaining if member.group == removed.group]
-                )
-            return remaining
+            if removed is not None and removed.group is not None:
+                await self._prepare_removal(members, removed, seen)
+            return [member for member in members if member != removed]
 
         await self._change_members(delete_member)
+        await self.remove_unlisted_etcd_members()
+
+    async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
+        """Remove a storage node and give its roles to a spare, in one transaction."""
+
+        async def swap_members(members: list[Member], seen: TransactionResult) -> list[Member]:
+            by_id = {member.node_id: member for member in members}
+            failed, spare = by_id.pop(failed_id, None), by_id.get(spare_id)
+            if failed is None or failed.group is None or spare is None or not spare.is_spare:
+                return members  # An earlier request has succeeded.
+            await self._prepare_removal(members, failed, seen)
+            if await self._exchange.exchange_with_peer(failed) is not None:
+                raise UnavailableError(f"node {failed_id} answers, so it is not replaced")
+            by_id[spare_id] = _assign_roles(spare, failed)
+            swapped = list(by_id.values())
+            admitted_ids = await self._find_admitted_ids(members, failed)
+            for name, node_ids in _list_quorum_sets(swapped, failed).items():
+                if not _has_majority(node_ids, admitted_ids):
+                    raise UnavailableError(f"{name} would have no majority with node {spare_id}")
+            return swapped
+
+        await self._change_members(swap_members)
         await self.remove_unlisted_etcd_members()
 
     async def remove_unlisted_etcd_members(self) -> None:

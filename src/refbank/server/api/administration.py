@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 
 from aiohttp import web
@@ -17,8 +18,10 @@ from refbank.protocol.messages import (
 )
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
-from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
+from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.cluster import administration
+from refbank.server.cluster.spares import REPLACEMENT_PATH, ReplacementRequest
+from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
 
@@ -41,6 +44,7 @@ class AdministrationApi:
             Endpoint("GET", PART_TYPE, self.get_part_type, EVERYONE),
             Endpoint("GET", "/v1/status", self.get_status, READERS),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
+            Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
         ]
 
     async def list_part_types(self, _: web.Request) -> web.Response:
@@ -110,4 +114,13 @@ class AdministrationApi:
         node_id = validate_name(request.match_info["node_id"], "node_id")
         assert self._node.admission is not None
         await self._node.admission.remove_member(node_id)
+        return await self._announce_members()
+
+    async def replace_with_spare(self, request: web.Request) -> web.Response:
+        message = await read_message(request, ReplacementRequest)
+        if self._node.admission is None:
+            raise UnavailableError(f"node {self._node.config.node_id} has no storage role")
+        # The spare disconnects as soon as it learns of its new roles.
+        replacement = self._node.admission.replace_with_spare(message.failed_id, message.spare_id)
+        await asyncio.shield(start_background_task(replacement, "a replacement"))
         return await self._announce_members()

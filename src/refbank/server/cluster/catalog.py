@@ -20,6 +20,7 @@ from refbank.storage.metadata import Record
 T = TypeVar("T")
 Position = tuple[int, int]  # (epoch, revision)
 
+CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
 
 logger = logging.getLogger(__name__)

@@ -62,6 +62,15 @@ class TestLostDisks:
         assert_promises_hold(tmp_path, RunOptions(seed=2), fault_names)
 
 
+class TestLargerBanks:
+    """Shards of over 1,024 rows have trained indexes, which the other runs never reach."""
+
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["kill_merger", "kill_all"]
+        options = RunOptions(seed=8, node_count=3, bank_scale=30)
+        assert_promises_hold(tmp_path, options, fault_names)
+
+
 class TestStationsOnSqlite:
     def test_promises_hold(self, tmp_path):
         fault_names = [

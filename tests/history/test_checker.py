@@ -169,6 +169,15 @@ def test_correct_history_passes(cluster):
     assert report.max_greedy_ratio == pytest.approx(1.0)
 
 
+def test_certificates_are_recomputed_through_evictions_and_retractions(cluster):
+    for index in range(12):
+        cluster.submit_contribution()
+        if index % 3 == 0:
+            cluster.retract_contribution(index)
+        cluster.publish_version()
+    assert check_history(cluster.events).violations == []
+
+
 def test_contribution_that_is_never_published(cluster):
     cluster.submit_contribution()
     cluster.assert_caught("P1", "missing from the last version")

@@ -26,6 +26,18 @@ _PRINTED_VIOLATION_COUNT = 5
 FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", help="Inject these, in order, instead of a draw.")
 ]
+BankScaleOption = Annotated[
+    int, typer.Option(min=1, help="Multiplies two banks' capacities, and a fifth of their uploads.")
+]
+PreviousReleaseOption = Annotated[
+    Path | None,
+    typer.Option(
+        exists=True,
+        resolve_path=True,
+        help="A directory with an older refbank package. Each node and plant runs that one until "
+        "a fault restarts it.",
+    ),
+]
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
 
@@ -54,11 +66,21 @@ def run_campaign(
     parallel_run_count: int = 4,
     metadata: MetadataKind = "etcd",
     fault_names: FaultsOption = None,
+    bank_scale: BankScaleOption = 1,
+    previous_release: PreviousReleaseOption = None,
 ) -> None:
     """Inject faults into 5-node clusters, one for each seed; exit with 1 on a violation."""
+    if previous_release and not (previous_release / "refbank").is_dir():
+        raise typer.BadParameter(f"previous_release={previous_release} has no refbank package")
 
     def run_seed(seed: int) -> Report:
-        options = RunOptions(seed, metadata, is_sandboxed=True)
+        options = RunOptions(
+            seed,
+            metadata,
+            is_sandboxed=True,
+            bank_scale=bank_scale,
+            previous_release=str(previous_release) if previous_release else None,
+        )
         directory = output_directory.absolute() / f"{metadata}-{seed}"
         names = fault_names or draw_fault_names(options, faults_per_run)
         report = _run_in_sandbox(directory, options, names)
@@ -86,11 +108,13 @@ def run_sandboxed(directory: Path, encoded_options: str, fault_names: list[str])
 
 
 @app.command("prepare")
-def prepare_cluster(client_config: Path, history_directory: Path) -> None:
+def prepare_cluster(
+    client_config: Path, history_directory: Path, bank_scale: BankScaleOption = 1
+) -> None:
     """On a new cluster whose faults you inject yourself: create the workload's part types."""
     config = read_config_file(client_config, ClientConfig)
     with create_recording_client(HistoryWriter(history_directory, "prepare"), config) as client:
-        audit.create_part_types(client)
+        audit.create_part_types(client, bank_scale)
 
 
 @app.command("plant")

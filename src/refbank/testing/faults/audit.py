@@ -11,7 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from refbank.errors import RefbankError
-from refbank.testing.faults.part_types import INSPECTED, PART_TYPES, WorkloadPartType
+from refbank.testing.faults.part_types import (
+    INSPECTED,
+    PART_TYPES,
+    SUMMARY_PART_TYPES,
+    WorkloadPartType,
+)
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient, events
 
@@ -66,9 +71,10 @@ def publish_probes(client: RecordingClient) -> None:
         list(pool.map(lambda part_type: publish_probe(client, part_type), PART_TYPES))
 
 
-def create_part_types(client: RecordingClient) -> None:
-    for part_type in PART_TYPES:
-        part_type.create_on_cluster(client, LIVENESS_TIMEOUT_SECONDS)
+def create_part_types(client: RecordingClient, bank_scale: int = 1) -> None:
+    for part_type in SUMMARY_PART_TYPES:
+        part_type.create_on_cluster(client, LIVENESS_TIMEOUT_SECONDS, bank_scale)
+    INSPECTED.create_on_cluster(client, LIVENESS_TIMEOUT_SECONDS)
     publish_probes(client)
 
 

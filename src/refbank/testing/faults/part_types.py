@@ -27,11 +27,13 @@ class WorkloadPartType:
     shard_count: int
     max_shards_per_node: int | None = None
 
-    def create_on_cluster(self, client: Client, timeout_seconds: float) -> None:
+    def create_on_cluster(
+        self, client: Client, timeout_seconds: float, bank_scale: int = 1
+    ) -> None:
         client.create_part_type(
             self.name,
             dimension=self.dimension,
-            capacity=self.capacity,
+            capacity=self.capacity * bank_scale,
             shard_count=self.shard_count,
             timeout_seconds=timeout_seconds,
         )

@@ -94,12 +94,12 @@ def restart_in_turn(testbed: FaultTestbed) -> None:
         return [f"{s.part_type.name} lacks a replica" for s in statuses if s.live_replica_count < 2]
 
     with repeat_in_background(score_part_types):
-        for index in testbed.choose_majority():
+        for index in testbed.choose_nodes(len(testbed.voters)):
             audit.wait_until_resolved("recovery", list_problems)
             testbed.cluster.stop_node(index)
             testbed.cluster.start_node(index)
             testbed.expect_recovery()
-    testbed.expect_publishing()
+            testbed.expect_publishing()
 
 
 def crash_repeatedly(testbed: FaultTestbed) -> None:

@@ -47,7 +47,13 @@ class SummaryLoad:
         self._pool = ThreadPoolExecutor(_BURST_SIZE)
 
     def _create_upload(self, rng: np.random.Generator, part_type: WorkloadPartType) -> Upload:
-        vectors = part_type.sample_vectors(rng, int(rng.integers(1, 60)))
+        row_count = int(rng.integers(1, 60))
+        if rng.random() < 0.2:  # These fill a scaled bank; the others add small deltas to it.
+            created = self._client.get_part_type(
+                part_type.name, timeout_seconds=CALL_TIMEOUT_SECONDS
+            )
+            row_count *= created.capacity // part_type.capacity
+        vectors = part_type.sample_vectors(rng, row_count)
         if rng.random() < 0.2:  # Rows that are repeated, within and between contributions.
             earlier = [u.vectors[:3] for u, _ in self._acknowledged if u.part_type == part_type]
             vectors = np.concatenate([vectors, vectors[:2], *earlier[-2:]])

@@ -44,6 +44,8 @@ class RunOptions:
     metadata: MetadataKind = "etcd"
     node_count: int = 5
     is_sandboxed: bool = False  # whether this process runs under `get_sandbox_prefix`
+    bank_scale: int = 1  # multiplies the capacities of SUMMARY_PART_TYPES
+    previous_release: str | None = None  # the PYTHONPATH of each process until its first restart
 
 
 @contextlib.contextmanager
@@ -96,6 +98,7 @@ class FaultTestbed:
 
     def __init__(self, directory: Path, options: RunOptions) -> None:
         self.directory, self.rng = directory, random.Random(options.seed)
+        self._options = options
         self.history_directory = directory / "history"
         self.history = HistoryWriter(self.history_directory, "testbed")
         self.failpoint_directory = directory / "failpoints"
@@ -124,13 +127,17 @@ class FaultTestbed:
         self.connect_client()
 
     def __enter__(self) -> Self:
+        environment = self._environment
+        if self._options.previous_release is not None:
+            self._environment = environment | {"PYTHONPATH": self._options.previous_release}
         with self._resources as stack:
             stack.enter_context(self.cluster)
             stack.callback(self.kill_plants)
-            audit.create_part_types(self.client)
+            audit.create_part_types(self.client, self._options.bank_scale)
             self.start_plants()
             self.expect_serving()
             self._resources = stack.pop_all()
+        self._environment = environment
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -17,9 +17,11 @@ from refbank.testing.history.events import (
     Score,
 )
 from refbank.testing.history.model import InconsistentSnapshotError, PartTypeHistory, Violation
+from refbank.testing.history.neighbors import find_neighbors
 
 PUBLICATION_LIMIT_SECONDS = 900.0
 _GREEDY_SAMPLE_COUNT = 8  # the certificate, which implies the bound, is checked on every version
+_MAX_GREEDY_OPERATION_COUNT = 4 * 10**9  # multiply-adds of one greedy selection
 
 
 @dataclass
@@ -36,10 +38,10 @@ class Report:
 
 
 def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation]:
-    events: list[Score | Coverage] = [*history.list_events(Score), *history.list_events(Coverage)]
-    events_by_version = defaultdict(list)
-    for event in events:
-        events_by_version[event.version].append(event)
+    scores_by_version = defaultdict(list)
+    for score in history.list_events(Score):
+        scores_by_version[score.version].append(score)
+    coverages, neighbors = history.list_events(Coverage), None
     greedy_stride = max(1, history.last_version // _GREEDY_SAMPLE_COUNT)
     for version, snapshot in sorted(history.snapshots.items()):
         try:
@@ -48,18 +50,19 @@ def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation
             yield Violation("P1", f"version={version} {error}")
             continue
         report.version_count += 1
-        yield from geometry_checks.check_certificate(snapshot.manifest, bank)
-        if (history.last_version - version) % greedy_stride == 0:
-            ratio = geometry_checks.measure_greedy_ratio(snapshot.manifest, bank)
+        manifest, neighbors = snapshot.manifest, find_neighbors(bank, neighbors)
+        yield from geometry_checks.check_certificate(manifest, neighbors)
+        is_sampled = (history.last_version - version) % greedy_stride == 0
+        if is_sampled and bank.inputs.size * manifest.capacity <= _MAX_GREEDY_OPERATION_COUNT:
+            ratio = geometry_checks.measure_greedy_ratio(manifest, neighbors)
             report.max_greedy_ratio = max(report.max_greedy_ratio, ratio)
             if ratio > geometry_checks.STATED_FACTOR:
                 yield Violation("P4", f"version={version} has {ratio} times the greedy radius")
-        for event in events_by_version[version]:
-            if isinstance(event, Score):
-                report.score_count += 1
-                yield from geometry_checks.check_score(event, bank)
-            else:
-                yield from geometry_checks.check_coverage(event, snapshot.manifest, bank)
+        report.score_count += len(scores_by_version[version])
+        yield from geometry_checks.check_scores(scores_by_version[version], bank)
+        for coverage in coverages:
+            if coverage.version == version:
+                yield from geometry_checks.check_coverage(coverage, manifest, bank)
 
 
 def _check_part_type(

@@ -97,6 +97,15 @@ class Score(_Event, frozen=True, kw_only=True):
     excluded_ids: bytes | None = None  # for each patch, the vector ID of a row that it ignores
 
 
+class Refusal(_Event, frozen=True, kw_only=True):
+    """A score request that ended with UnavailableError; for diagnosis only."""
+
+    part_type: str
+    session: str
+    started_at: float
+    reason: str
+
+
 class ManifestRead(_Event, frozen=True, kw_only=True):
     """The result of `get_manifest`. Version 0 is the head of a bank without a version."""
 
@@ -160,6 +169,7 @@ PartTypeEvent = (
     | RetractionCall
     | Publication
     | Score
+    | Refusal
     | ManifestRead
     | Snapshot
     | Coverage

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,8 @@ from refbank.protocol.manifests import Manifest
 from refbank.testing.history import reference
 from refbank.testing.history.events import Coverage, Score, unpack_array
 from refbank.testing.history.model import RELATIVE_TOLERANCE, Bank, Violation
+from refbank.testing.history.neighbors import Neighbors
+from refbank.vectors import VectorIds
 
 STATED_FACTOR = 2.05
 _UPPER_TOLERANCE = 1 + RELATIVE_TOLERANCE
@@ -23,20 +25,33 @@ def _are_close(actual: NDArray[Any], expected: NDArray[Any]) -> NDArray[np.bool_
     return np.asarray(np.isclose(actual, expected, rtol=RELATIVE_TOLERANCE, atol=0.0))
 
 
-def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
+def _get_excluded_ids(score: Score, patch_count: int) -> VectorIds:
+    if score.excluded_ids is None:
+        return np.full(patch_count, -1)
+    return unpack_array(score.excluded_ids)
+
+
+def check_scores(scores: Sequence[Score], bank: Bank) -> Iterator[Violation]:
+    """Check all scores of one version, with one scan of its rows."""
+    if not scores:
+        return
+    patches = [unpack_array(score.patches) for score in scores]
+    patch_counts = [*map(len, patches)]
+    excluded_ids = np.concatenate([*map(_get_excluded_ids, scores, patch_counts)])
+    distances = reference.compute_nearest_distances(
+        np.concatenate(patches), bank.rows, excluded_indices=bank.find_row_indices(excluded_ids)
+    )
+    blocks = np.split(distances, np.cumsum(patch_counts)[:-1])
+    for score, expected in zip(scores, blocks, strict=True):
+        yield from _check_score(score, bank, expected)
+
+
+def _check_score(score: Score, bank: Bank, expected: NDArray[np.float64]) -> Iterator[Violation]:
     patches, distances = unpack_array(score.patches), unpack_array(score.distances)
     prefix = f"session={score.session} at {score.recorded_at:.3f} on version={score.version}"
     if distances.shape != (len(patches),):
         yield Violation("P3", f"{prefix}: {distances.shape} distances for {len(patches)} patches")
         return
-    excluded_ids, excluded_indices = np.full(len(patches), -1), None
-    if score.excluded_ids is not None:
-        excluded_ids = unpack_array(score.excluded_ids)
-        is_row = np.isin(excluded_ids, bank.vector_ids)
-        excluded_indices = np.where(is_row, np.searchsorted(bank.vector_ids, excluded_ids), -1)
-    expected = reference.compute_nearest_distances(
-        patches, bank.rows, excluded_indices=excluded_indices
-    )
     is_present = ~np.isnan(distances)
     expected_count = min(score.top_count or len(patches), len(patches))
     if is_present.sum() != expected_count:
@@ -53,7 +68,7 @@ def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
     elif score.vector_ids is not None:
         is_present &= np.isfinite(expected)  # Otherwise the patch excludes the only row.
         vector_ids = unpack_array(score.vector_ids)[is_present]
-        if (vector_ids == excluded_ids[is_present]).any():
+        if (vector_ids == _get_excluded_ids(score, len(patches))[is_present]).any():
             yield Violation("P3", f"{prefix}: vector_ids names an excluded row, or none")
         if not np.isin(vector_ids, bank.vector_ids).all():
             yield Violation("P3", f"{prefix}: vector_ids names rows outside the version")
@@ -64,10 +79,9 @@ def check_score(score: Score, bank: Bank) -> Iterator[Violation]:
             yield Violation("P3", f"{prefix}: vector_ids names rows that are not the nearest")
 
 
-def check_certificate(manifest: Manifest, bank: Bank) -> Iterator[Violation]:
-    """Recompute R and s. With a full bank, R <= (1 + epsilon) s proves the stated factor."""
-    radius = reference.compute_coverage_radius(bank.inputs, bank.rows)
-    separation = reference.compute_separation(bank.rows)
+def check_certificate(manifest: Manifest, neighbors: Neighbors) -> Iterator[Violation]:
+    """With a full bank, R <= (1 + epsilon) s proves the stated factor."""
+    bank, radius, separation = neighbors.bank, neighbors.radius, neighbors.separation
     stated_separation = math.inf if manifest.separation is None else manifest.separation
     max_ratio = (1 + manifest.epsilon) * _UPPER_TOLERANCE
     conditions = {
@@ -95,10 +109,10 @@ def check_certificate(manifest: Manifest, bank: Bank) -> Iterator[Violation]:
             )
 
 
-def measure_greedy_ratio(manifest: Manifest, bank: Bank) -> float:
+def measure_greedy_ratio(manifest: Manifest, neighbors: Neighbors) -> float:
     """Return the bank's radius over that of a centralized greedy coreset of the same input."""
-    radius = reference.compute_coverage_radius(bank.inputs, bank.rows)
-    greedy_radius = reference.compute_greedy_radius(bank.inputs, manifest.capacity)
+    radius = neighbors.radius
+    greedy_radius = reference.compute_greedy_radius(neighbors.bank.inputs, manifest.capacity)
     if greedy_radius == 0:
         return 1.0 if radius == 0 else math.inf
     return radius / greedy_radius

@@ -41,8 +41,14 @@ class Bank:
     """One version, rebuilt from the submitted vectors."""
 
     inputs: Vectors  # the vectors of all listed contributions that are not retracted
-    vector_ids: VectorIds  # ascending
+    input_ids: VectorIds  # ascending
+    vector_ids: VectorIds  # of the rows; ascending
     rows: Vectors
+
+    def find_row_indices(self, vector_ids: VectorIds) -> VectorIds:
+        """Return the index of each of `vector_ids` in `rows`, or -1."""
+        is_row = np.isin(vector_ids, self.vector_ids)
+        return np.where(is_row, np.searchsorted(self.vector_ids, vector_ids), -1)
 
 
 class Timeline:
@@ -108,4 +114,4 @@ class PartTypeHistory:
         rows = inputs[np.searchsorted(input_ids, vector_ids)]
         if compute_rows_digest(rows) != snapshot.vectors_digest:
             raise InconsistentSnapshotError("exports rows that differ from the submitted vectors")
-        return Bank(inputs, vector_ids, rows)
+        return Bank(inputs, input_ids, vector_ids, rows)

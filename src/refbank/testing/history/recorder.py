@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
@@ -73,14 +73,20 @@ class RecordingClient(Client):
         return record
 
     def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
-        started_at = time.monotonic()
-        result = super().score_patches(part_type, patches, **options)
+        call: dict[str, Any] = {
+            "part_type": part_type,
+            "session": self._session,
+            "started_at": time.monotonic(),
+        }
+        try:
+            result = super().score_patches(part_type, patches, **options)
+        except UnavailableError as error:
+            self._record_event(events.Refusal(reason=str(error), **call))
+            raise
         excluded_ids = options.get("excluded_vector_ids")
         self._record_event(
             events.Score(
-                part_type=part_type,
-                session=self._session,
-                started_at=started_at,
+                **call,
                 patches=pack_array(_flatten_to_rows(patches)),
                 version=result.version,
                 distances=pack_array(result.distances),

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-_BLOCK_ELEMENT_COUNT = 2**20
+_BLOCK_ELEMENT_COUNT = 2**21
 _CANDIDATE_MARGIN = 1e-11  # relative to squared norms; far above the rounding of a product
 
 
@@ -28,7 +28,7 @@ def compute_nearest_distances(
     block_size = max(1, _BLOCK_ELEMENT_COUNT // len(rows))
     for start in range(0, len(queries), block_size):
         block = queries[start : start + block_size]
-        estimates = block @ (-2 * rows.T)
+        estimates = (-2 * block) @ rows.T
         estimates += row_norms
         if excluded_indices is not None:
             excluded = excluded_indices[start : start + block_size]
@@ -45,12 +45,6 @@ def compute_nearest_distances(
 
 def compute_coverage_radius(vectors: NDArray[Any], rows: NDArray[Any]) -> float:
     return float(compute_nearest_distances(vectors, rows).max(initial=0.0))
-
-
-def compute_separation(rows: NDArray[Any]) -> float:
-    """Return the least distance between two rows; infinity with fewer than 2 rows."""
-    distances = compute_nearest_distances(rows, rows, excluded_indices=np.arange(len(rows)))
-    return float(distances.min(initial=np.inf))
 
 
 def compute_greedy_radius(vectors: NDArray[Any], count: int) -> float:

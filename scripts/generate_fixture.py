@@ -1,13 +1,19 @@
-"""Writes tests/compatibility/VERSION.tar.xz: stored data that later releases must keep reading.
+"""Writes stored data to tests/compatibility/, which later releases must keep reading.
 
-Run it once for each release that changes a format, and keep the earlier archives.
+Run it once for each release that changes a format, and keep the earlier archives. RELEASE.tar.xz:
 
     metadata.sqlite, node/   a one-node cluster that was killed; no keys or secrets
     backup/                  of that cluster's last version
     station/                 calibrated, with a quarantined batch and an unsent summary
     expected.json            what this release reported about all of them
+
+RELEASE-etcd.tar.xz:
+
+    node-0/ to node-2/       a cluster that was killed before it published its last contribution
+    expected.json            its ports, and what it reported
 """
 
+import argparse
 import asyncio
 import dataclasses
 import shutil
@@ -15,17 +21,19 @@ import subprocess
 import sys
 import tarfile
 import tempfile
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from refbank import Station
+from refbank.deployment.topology import NodeSpec
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 
-OUTPUT_PATH = Path(__file__).parents[1] / "tests" / "compatibility" / f"{version('refbank')}.tar.xz"
+OUTPUT_DIRECTORY = Path(__file__).parents[1] / "tests" / "compatibility"
+# etcd stores its peers' ports. These are above those of other local clusters, and not ephemeral.
+ETCD_CLUSTER_PORTS = (32100, 32103, 32106)
 
 
 def write_data(cluster: LocalCluster, directory: Path) -> dict[str, object]:
@@ -81,20 +89,57 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member
 
 
-def main() -> None:
-    with tempfile.TemporaryDirectory() as temporary_name:
-        (directory := Path(temporary_name, "fixture")).mkdir()
-        with LocalCluster(Path(temporary_name, "cluster"), 1) as cluster:
-            expected = write_data(cluster, directory)
-        (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
-        asyncio.run(
-            checkpoint_metadata(metadata_path := cluster.directory.path / "metadata.sqlite")
+def write_sqlite_fixture(cluster_directory: Path, directory: Path) -> dict[str, object]:
+    with LocalCluster(cluster_directory, 1) as cluster:
+        expected = write_data(cluster, directory)
+    asyncio.run(checkpoint_metadata(metadata_path := cluster_directory / "metadata.sqlite"))
+    shutil.copy(metadata_path, directory)
+    shutil.copytree(cluster.get_data_directory(0), directory / "node")
+    return expected
+
+
+def write_etcd_fixture(cluster_directory: Path, directory: Path) -> dict[str, object]:
+    vectors = np.random.default_rng(0).standard_normal((2, 20, 8), np.float32)
+    nodes = [NodeSpec(port=port) for port in ETCD_CLUSTER_PORTS]
+    with LocalCluster(cluster_directory, metadata="etcd", nodes=nodes) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("panel", 8, 200)
+        client.create_credential("station", "s1")
+        client.revoke_credential(client.create_credential("reader", "r1").credential.credential_id)
+        credentials = client.list_credentials()
+        published = client.submit_contribution("panel", vectors[0], station_id="s1", sequence=1)
+        manifest = client.get_manifest("panel", client.wait_until_published(published))
+        pending = client.submit_contribution("panel", vectors[1], station_id="s1", sequence=2)
+    for index, member in enumerate(cluster.members):
+        # A .tmp file is etcd's next write-ahead log: 64 MB of zeros.
+        ignored = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(
+            cluster.get_data_directory(index), directory / member.node_id, ignore=ignored
         )
-        shutil.copy(metadata_path, directory)
-        shutil.copytree(cluster.get_data_directory(0), directory / "node")
-        with tarfile.open(OUTPUT_PATH, "w:xz") as archive:
-            archive.add(directory, ".", filter=remove_owner)
-    print(f"wrote {OUTPUT_PATH}")
+    return {
+        "ports": ETCD_CLUSTER_PORTS,
+        "credentials": credentials,
+        "digest": manifest.digest,
+        "receipts": [published, pending],
+        "vectors": vectors.tolist(),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("release", help="such as 0.2.0")
+    release = parser.parse_args().release
+    for suffix, write_fixture in (("", write_sqlite_fixture), ("-etcd", write_etcd_fixture)):
+        if (output_path := OUTPUT_DIRECTORY / f"{release}{suffix}.tar.xz").exists():
+            print(f"kept {output_path}")
+            continue
+        with tempfile.TemporaryDirectory() as temporary_name:
+            (directory := Path(temporary_name, "fixture")).mkdir()
+            expected = write_fixture(Path(temporary_name, "cluster"), directory)
+            (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
+            with tarfile.open(output_path, "x:xz") as archive:
+                archive.add(directory, ".", filter=remove_owner)
+        print(f"wrote {output_path}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ import re
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -19,6 +20,8 @@ import pytest
 from refbank import Station
 from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
+from refbank.deployment.ports import PortReservations
+from refbank.deployment.topology import NodeSpec
 from refbank.files import write_checked_file
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
@@ -27,12 +30,16 @@ from refbank.testing import LocalCluster
 RELEASES = ["0.1.0"]
 
 
+def extract_archive(name, directory):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # since Python 3.11.4
+        archive.extractall(directory)
+    return directory
+
+
 @pytest.fixture(params=RELEASES)
 def directory(request, tmp_path):
-    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # since Python 3.11.4
-        archive.extractall(tmp_path / "fixture")
-    return tmp_path / "fixture"
+    return extract_archive(request.param, tmp_path / "fixture")
 
 
 @pytest.fixture
@@ -99,6 +106,31 @@ def test_node_and_station_continue(stored_cluster, directory, expected):
         assert "incomplete" in station.inspect_part(rows[:2], timeout_seconds=60).reason
         assert client.wait_until_published(station.sync_contributions()[0]) == verdict.version + 1
         assert client.score_patches("panel", expected["unsent_patches"]).distances.tolist() == [0]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, request):
+    directory = extract_archive(f"{release}-etcd", tmp_path / "fixture")
+    expected = json.loads((directory / "expected.json").read_bytes())
+    assert PartTypeStore(directory / "node-0/part-types/panel").history.get_head()[0] == 1
+    ports = PortReservations()
+    request.addfinalizer(ports.close)
+    while not ports.reserve_port(expected["ports"][0]):  # Another test run is using them.
+        time.sleep(0.5)
+    with LocalCluster(
+        tmp_path / "cluster",
+        metadata="etcd",
+        nodes=[NodeSpec(port=port) for port in expected["ports"]],
+        config_overrides=lambda index: {"data_directory": directory / f"node-{index}"},
+    ) as cluster:
+        client = cluster.create_client()
+        for version, stored in enumerate(expected["receipts"], 1):
+            receipt = client.get_contribution("panel", stored["contribution_id"]).receipt
+            assert msgspec.to_builtins(receipt) == stored
+            assert client.wait_until_published(receipt) == version
+        assert client.get_manifest("panel", 1).digest == expected["digest"]
+        assert msgspec.to_builtins(client.list_credentials()) == expected["credentials"]
+        assert client.score_patches("panel", expected["vectors"]).distances.tolist() == [0] * 40
 
 
 def test_backup_is_restored(directory, expected, tmp_path):

@@ -1,6 +1,8 @@
 import msgspec
+import numpy as np
 import pytest
 
+from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.verify import verify_version
 from refbank.protocol.ledger import Retraction
 from refbank.protocol.manifests import decode_manifest, encode_manifest
@@ -33,6 +35,14 @@ def test_each_false_claim_fails_its_check(publisher, first):
     ]
     assert list_failures(publisher, separation=head.separation * 1.0001) == ["separation"]
     assert list_failures(publisher, capacity=101) == ["certificate"]
+
+
+def test_a_shard_with_the_right_rows_and_wrong_codes_fails(publisher, first):
+    blobs, (layout, *others) = publisher.store.blobs, publisher.head.shards
+    arrays = read_segment(blobs, layout.base, "shard-base")
+    arrays["codes"] = np.full_like(arrays["codes"], 0x4F)
+    layout = msgspec.structs.replace(layout, base=write_segment(blobs, "shard-base", **arrays))
+    assert list_failures(publisher, shards=(layout, *others)) == ["shards"]
 
 
 def test_a_false_ledger_fails(publisher, first):

@@ -159,11 +159,18 @@ class _Verifier:
                 vectors = self._reader.read_vectors(ids)
                 is_misplaced = router.route_patches(vectors)[1][:, shard] > 0
                 is_altered = (index.get_vectors(ids) != vectors).any(axis=1)
-                error_count += int(np.count_nonzero(is_misplaced | is_altered))
+                # Under an upper bound of 0, a row is found only if all its stored bounds hold.
+                distances, _ = search_indexes(
+                    [index],
+                    vectors,
+                    upper_bounds=np.zeros(len(ids)),
+                    thread_count=self._thread_count,
+                )
+                error_count += int(np.count_nonzero(is_misplaced | is_altered | (distances != 0)))
         is_complete = np.array_equal(np.sort(np.concatenate(shard_ids)), row_ids)
         detail = (
             f"{len(layouts)} shards hold {'exactly' if is_complete else 'other rows than'} the "
-            f"version's rows, {error_count} altered or misplaced"
+            f"version's rows, {error_count} altered, misplaced or not found by a search"
         )
         return Check("shards", is_complete and error_count == 0, detail)
 

@@ -21,12 +21,15 @@ import psutil
 import uvloop
 
 from refbank.cli.output import print_table
+from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import Mixture
+from refbank.testing.mixture import DIMENSION, Mixture
 
 PART_TYPE = "door-panel"
+SCHEMES = ("http", "https")
 INTERFACES = ("Client", "AsyncClient", "HTTP", "CLI")
-REPETITIONS_BY_PATCH_COUNT = {1: 100, 800: 100, 60_000: 2}
+REPETITIONS_BY_PATCH_COUNT = {1: 100, 800: 100, 64 * 800: 2}
+CONTRIBUTION_BYTES = 2**26
 
 
 class Caller:
@@ -49,18 +52,23 @@ class Caller:
     def read_server_cpu_seconds(self):
         return sum(sum(node.cpu_times()[:2]) for node in self._nodes)
 
+    def _post_patches(self, patches):
+        np.save(body := io.BytesIO(), patches)
+        headers = {"Authorization": f"Bearer {self._cluster.admin_token}"}
+        path = f"/v1/part-types/{PART_TYPE}/scores"
+        self._connection.request("POST", path, body.getbuffer(), headers)
+        return np.load(io.BytesIO(self._connection.getresponse().read()))["distance"]
+
     def score_patches(self, interface, patches):
         if interface == "Client":
             return self._client.score_patches(PART_TYPE, patches).distances
         if interface == "AsyncClient":
             call = self._async_client.score_patches(PART_TYPE, patches)
             return self._loop.run_until_complete(call).distances
-        input_path, output_path = self._directory / "part.npy", self._directory / "distances.npy"
         if interface == "HTTP":
-            headers = {"Authorization": f"Bearer {self._cluster.admin_token}"}
-            path = f"/v1/part-types/{PART_TYPE}/scores"
-            self._connection.request("POST", path, input_path.read_bytes(), headers)
-            return np.load(io.BytesIO(self._connection.getresponse().read()))["distance"]
+            batches = np.array_split(patches, patches.nbytes // MAX_SCORE_BYTES + 1)
+            return np.concatenate([self._post_patches(batch) for batch in batches])
+        input_path, output_path = self._directory / "part.npy", self._directory / "distances.npy"
         command = [sys.executable, "-m", "refbank", "score", PART_TYPE, input_path]
         command += ["--output", output_path, "--config", self._cluster.client_config_path]
         subprocess.run(command, check=True, capture_output=True)
@@ -79,30 +87,49 @@ def measure_calls(caller, interface, patches, expected, repetition_count):
     return 1000 * statistics.median(durations), 1000 * cpu_seconds
 
 
+def sample_patches(count, dimension, stream_index):
+    """Return `clustered` patches; a fixed random matrix maps them to another `dimension`."""
+    patches = Mixture("clustered", 0).sample_patches(count, 0, stream_index)
+    if dimension == DIMENSION:
+        return patches
+    return patches @ np.random.default_rng(0).standard_normal((DIMENSION, dimension), np.float32)
+
+
+def publish_bank(client, row_count, dimension):
+    client.create_part_type(PART_TYPE, dimension)
+    batch_size = CONTRIBUTION_BYTES // (4 * dimension)
+    for start in range(0, row_count, batch_size):
+        vectors = sample_patches(min(batch_size, row_count - start), dimension, 2 + start)
+        receipt = client.submit_contribution(
+            PART_TYPE, vectors, station_id="s1", sequence=start, timeout_seconds=900
+        )
+    client.wait_until_published(receipt)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--row-count", type=int, default=200_000)
+    parser.add_argument("--dimension", type=int, default=DIMENSION)
+    parser.add_argument("--node-count", type=int, default=2)
+    parser.add_argument("--schemes", nargs="+", choices=SCHEMES, default=SCHEMES)
     parser.add_argument("--round-count", type=int, default=3)
     arguments = parser.parse_args()
-    mixture, callers, rows = Mixture("clustered", 0), {}, []
+    callers, rows = {}, []
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as resources:
-        directory, bank = Path(name), mixture.sample_patches(arguments.row_count, 0, 0)
-        for scheme in ("http", "https"):
-            cluster = LocalCluster(directory / scheme, 2, tls=scheme == "https")
+        directory = Path(name)
+        for scheme in arguments.schemes:
+            cluster = LocalCluster(directory / scheme, arguments.node_count, tls=scheme == "https")
             client = resources.enter_context(cluster).create_client()
-            client.create_part_type(PART_TYPE)
-            client.wait_until_published(
-                client.submit_contribution(PART_TYPE, bank, station_id="s1", sequence=1)
-            )
+            publish_bank(client, arguments.row_count, arguments.dimension)
             callers[scheme] = Caller(cluster, directory, resources)
         for patch_count, repetition_count in REPETITIONS_BY_PATCH_COUNT.items():
-            patches = mixture.sample_patches(patch_count, 0, 1)
+            patches = sample_patches(patch_count, arguments.dimension, 1)
             np.save(directory / "part.npy", patches)
-            expected = callers["http"].score_patches("Client", patches)
+            expected = callers[arguments.schemes[0]].score_patches("Client", patches)
             for interface in INTERFACES:
                 count = 2 if interface == "CLI" else repetition_count
                 results = {scheme: [] for scheme in callers}
-                for _ in range(arguments.round_count):  # The two clusters alternate.
+                for _ in range(arguments.round_count):  # The clusters alternate.
                     for scheme, caller in callers.items():
                         results[scheme].append(
                             measure_calls(caller, interface, patches, expected, count)
@@ -113,7 +140,8 @@ def main():
                     for values in zip(*results[scheme], strict=True)
                 ]
                 rows.append([patch_count, interface, *ranges])
-    print_table(["Patches", "Interface", "ms", "Server CPU ms", "TLS ms", "TLS CPU ms"], rows)
+    columns = [f"{scheme} {unit}" for scheme in callers for unit in ("ms", "server CPU ms")]
+    print_table(["Patches", "Interface", *columns], rows)
 
 
 if __name__ == "__main__":

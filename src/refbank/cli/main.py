@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import gc
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from importlib import import_module
 
 import typer
@@ -54,11 +55,21 @@ def create_application(command_name: str | None) -> typer.Typer:
     return application
 
 
+def _load_command(command_name: str | None) -> Callable[..., object]:
+    """Hide the imported modules from the garbage collector, which is slow to scan them."""
+    gc.disable()
+    try:
+        return typer.main.get_command(create_application(command_name))
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     command_name = next((argument for argument in arguments if argument in COMMANDS), None)
     try:
-        create_application(command_name)(arguments, prog_name="refbank")
+        _load_command(command_name)(arguments, prog_name="refbank")
     except (RefbankError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)

@@ -178,7 +178,8 @@ class _Selection:
             self._vectors.take(rows, axis=0),
             upper_bounds=np.full(len(rows), self._distances[rows].max()),
             excluded_row_ids=rows,
-            thread_count=min(self._thread_count, len(rows) // MIN_BATCH_SIZE + 1),
+            # Any count in between would replace the thread pool.
+            thread_count=self._thread_count if len(rows) > 4 * MIN_BATCH_SIZE else 1,
         )
         return nearest < 0
 

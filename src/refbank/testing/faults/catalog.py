@@ -47,6 +47,7 @@ _PORTABLE_FAULTS: list[Fault] = [
     membership_faults.add_and_remove_voter,
     membership_faults.add_and_lose_scoring_node,
     membership_faults.kill_all_during_membership_changes,
+    membership_faults.kill_all_during_replacement,
     combined_faults.combine_minority_faults,
     combined_faults.combine_faults_without_recovery,
 ]
@@ -70,6 +71,7 @@ _NETWORK_FAULTS: list[Fault] = [
     network_faults.block_replica_connections,
     network_faults.reboot_silently,
     membership_faults.cut_off_plant,
+    membership_faults.replace_partitioned_node,
 ]
 _MOUNTED_DISK_FAULTS: list[Fault] = [
     disk_faults.fill_minority_disks,

@@ -8,14 +8,16 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from refbank.testing.faults import audit
-from refbank.testing.faults.disk_faults import keep_disks_full
+from refbank.testing.faults.disk_faults import keep_disks_full, restart_with_empty_disks
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
 from refbank.testing.faults.part_types import PART_TYPES, SPREAD
 from refbank.testing.faults.testbed import FaultTestbed
 
 
-def _add_node(testbed: FaultTestbed, *, is_voting: bool, site: str = "main") -> int:
-    index = testbed.create_node(is_voting=is_voting, site=site)
+def _add_node(
+    testbed: FaultTestbed, *, is_voting: bool, is_scoring: bool = True, site: str = "main"
+) -> int:
+    index = testbed.create_node(is_voting=is_voting, is_scoring=is_scoring, site=site)
     with audit.require_success("membership", f"adding node-{index}"):
         member = testbed.cluster.members[index]
         testbed.client.add_member(member, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS)
@@ -82,6 +84,61 @@ def kill_all_during_membership_changes(testbed: FaultTestbed) -> None:
     _kill_all_during_call(testbed, functools.partial(client.remove_member, f"node-{removed}"))
     _remove_node(testbed, removed)
     _update_endpoints(testbed)
+
+
+def _expect_replacement(testbed: FaultTestbed, failed: int, spare: int) -> None:
+    """The spare becomes an admitted voter unaided. `failed` then returns, and does no harm."""
+    testbed.nodes.remove(failed)
+    testbed.voters[testbed.voters.index(failed)] = spare
+    testbed.connect_client()
+
+    def list_problems() -> list[str]:
+        with audit.require_success("membership", "reading the status"):
+            nodes = testbed.client.get_status(timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS).nodes
+        voters = {node.member.node_id: node.admitted for node in nodes if node.member.is_voter}
+        is_replaced = voters == {f"node-{index}": True for index in testbed.voters}
+        return [] if is_replaced else [f"the voters and their admission are {voters}"]
+
+    testbed.expect_publishing()
+    audit.wait_until_resolved("membership", list_problems)
+    if testbed.network is not None:
+        testbed.network.heal_partitions()
+    testbed.start_nodes([failed])
+    testbed.expect_publishing()
+    absent = testbed.rng.sample(testbed.list_other_nodes([spare]), (len(testbed.voters) - 1) // 2)
+    testbed.kill_nodes(absent)  # The majority now needs the former spare.
+    testbed.expect_publishing()
+    testbed.start_nodes(absent)
+    testbed.expect_recovery()
+    testbed.kill_nodes([failed])
+    _update_endpoints(testbed)
+
+
+def kill_all_during_replacement(testbed: FaultTestbed) -> None:
+    """All nodes crash while a spare replaces a dead one. The former spare then loses its disk."""
+    (failed,) = testbed.choose_nodes(1)
+    spare = _add_node(testbed, is_voting=False, is_scoring=False)
+    testbed.kill_nodes([failed])
+    testbed.sleep_randomly(14.0)
+    with testbed.allow_lost_quorum():
+        testbed.kill_nodes(testbed.nodes)
+        testbed.start_nodes(testbed.list_other_nodes([failed]))
+    # With its short delay, the spare could otherwise replace a node that is slow to start.
+    testbed.expect_recovery(testbed.list_other_nodes([failed]))
+    testbed.start_nodes([spare])
+    _expect_replacement(testbed, failed, spare)
+    restart_with_empty_disks(testbed, [spare])
+    testbed.expect_publishing()
+
+
+def replace_partitioned_node(testbed: FaultTestbed) -> None:
+    """A spare replaces a node that keeps running, and that the plants still reach."""
+    (failed,) = testbed.choose_nodes(1)
+    spare = _add_node(testbed, is_voting=False, is_scoring=False)
+    with open_network(testbed) as network:
+        others = [spare, *testbed.list_other_nodes([failed])]
+        separate_hosts(network, list_hosts([failed]), list_hosts(others))
+        _expect_replacement(testbed, failed, spare)
 
 
 def add_and_lose_scoring_node(testbed: FaultTestbed) -> None:

@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import msgspec
 import psutil
 
+from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
@@ -63,7 +64,7 @@ def stop_active_merger(
 def _is_etcd_leader(config: NodeConfig) -> bool:
     context = ssl.create_default_context(cafile=config.ca_certificate)
     context.load_cert_chain(config.certificate, config.private_key)
-    address = urlsplit(config.member.etcd_client_url or "").netloc
+    address = urlsplit(apply_assigned_roles(config).member.etcd_client_url or "").netloc
     try:
         with contextlib.closing(HTTPSConnection(address, timeout=2.0, context=context)) as session:
             session.request("POST", "/v3/maintenance/status", b"{}")

@@ -187,12 +187,13 @@ class FaultTestbed:
 
     # Nodes
 
-    def create_node(self, *, is_voting: bool, site: str = "main") -> int:
-        """Configure a node that is not yet a member."""
+    def create_node(self, *, is_voting: bool, is_scoring: bool = True, site: str = "main") -> int:
+        """Configure a node that is not yet a member. Without either role, it is a spare."""
         host = self._add_host(f"node-{self.cluster.node_count}")
         index = self.cluster.add_node_bundle(
-            NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting)
+            NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting, scoring=is_scoring)
         )
+        self.cluster.directory.update_node_config(f"node-{index}", {"replacement_delay_seconds": 3})
         self._mount_disk(self.cluster.get_data_directory(index))
         return index
 

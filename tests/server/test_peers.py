@@ -38,6 +38,13 @@ def test_incoming_heartbeat_does_not_prove_that_a_storage_peer_can_be_called(pee
     assert peers.get_state(VOTER) is None
 
 
+def test_state_of_a_spare_does_not_count_once_the_catalog_assigns_it_a_role(peers):
+    state = msgspec.structs.replace(create_state(SCORER), has_role=False)
+    receive_heartbeat(peers, state)
+    assert peers.get_state(msgspec.structs.replace(SCORER, scoring=False)) == state
+    assert peers.list_admitted([SCORER, msgspec.structs.replace(SCORER, group="main")]) == []
+
+
 def test_call_is_abandoned_when_a_live_peer_has_restarted(peers):
     async def wait_for_lost_reply():
         while True:

@@ -132,6 +132,7 @@ class Node:
             loaded=self.host.list_loaded_shards(),
             is_starting=not self._has_kernels,
             is_draining=self.is_draining,
+            has_role=not self.config.member.is_spare,
         )
 
     async def _compile_kernels(self) -> None:

@@ -59,6 +59,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     loaded: dict[str, LoadedShards]
     is_starting: bool = False  # it is compiling or loading its kernels
     is_draining: bool = False  # it was asked to stop
+    has_role: bool = True  # False if the process started as a spare
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -122,9 +123,10 @@ class Peers:
         if member.node_id == self.member.node_id:
             return self._get_own_state()
         state = self._get_direct_state(member.node_id)
-        if state or self._is_direct_peer(member):
-            return state
-        return self._live_states.values.get(member.node_id)
+        if state is None and not self._is_direct_peer(member):
+            state = self._live_states.values.get(member.node_id)
+        # A spare reports itself as admitted until it learns that it has been assigned a role.
+        return state if state and (state.has_role or member.is_spare) else None
 
     def list_admitted(self, members: Iterable[Member]) -> list[Member]:
         return [m for m in members if (state := self.get_state(m)) and state.admitted]

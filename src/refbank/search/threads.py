@@ -5,7 +5,7 @@ from __future__ import annotations
 import functools
 import os
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from typing import Any, TypeVar
@@ -39,7 +39,18 @@ def map_in_threads(
     """Apply `function` to `items` on at most `thread_count` threads."""
     if min(thread_count, len(items)) <= 1:
         return [function(item) for item in items]
-    return list(_get_executor(thread_count).map(function, items))
+    map_items = getattr(_pools, "map_items", None) or _get_executor(thread_count).map
+    return list(map_items(function, items))
+
+
+@contextmanager
+def redirect_threads(map_items: Callable[..., Iterable[Any]]) -> Iterator[None]:
+    """Run the calling thread's parallel work through `map_items` instead of its own pool."""
+    _pools.map_items = map_items
+    try:
+        yield
+    finally:
+        _pools.map_items = None
 
 
 def run_in_ranges(

@@ -1,24 +1,25 @@
-"""The bounded queue and the threads that run exact searches."""
+"""The bounded queue of exact searches."""
 
 from __future__ import annotations
 
 import asyncio
+import functools
 import math
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 from refbank.errors import OverloadedError
 from refbank.protocol.scores import ProbeReply
 from refbank.search import ExactIndex, search_indexes
+from refbank.server.scoring.congestion import CongestionMonitor
+from refbank.server.scoring.search_pool import SearchPool
 from refbank.vectors import Distances, VectorIds, Vectors
 
-# Long enough for cameras that trigger together; a longer wait is worth less than a refusal.
-MAX_QUEUE_SECONDS = 0.3
-# Lower, so that a part that follows a probe is seldom refused after it has been sent.
-_MAX_PROBED_QUEUE_SECONDS = 0.25
+# A probe reports a full queue early, so that a part is seldom refused after it has been sent.
+_PROBE_MARGIN_SECONDS = 0.05
 _LOOP_ITERATIONS_PER_REQUEST = 8
-_THREAD_SLICE_SECONDS = 0.015  # a longer search is split over idle threads
+_SLICE_SECONDS = 0.03  # a longer search is split
+_MAX_SAMPLE_RATIO = 3.0  # to the estimate; a slower search was probably stalled
 _INITIAL_SECONDS_PER_PATCH = 2e-5
 _UTILIZATION_WINDOW_SECONDS = 1.0
 
@@ -28,8 +29,8 @@ class ScoringExecutor:
 
     def __init__(self, thread_count: int) -> None:
         self.thread_count = thread_count
-        self._threads = ThreadPoolExecutor(thread_count, "scoring")
-        self._claimed_thread_count = 0  # by running and queued searches
+        self._pool, self._congestion = SearchPool(thread_count), CongestionMonitor()
+        self._search_count = self._slice_count = 0  # running and queued
         self._pending_seconds = 0.0
         self._seconds_per_patch: dict[object, float] = {}
         self._utilization, self._utilization_at = 0.0, time.monotonic()
@@ -39,12 +40,18 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
+    def _get_backlog_seconds(self) -> float:
+        return self._pending_seconds / self.thread_count if self._slice_count else 0.0
+
+    def _exceeds_limit(self, backlog_seconds: float, margin_seconds: float = 0.0) -> bool:
+        now = time.monotonic()
+        self._congestion.record_backlog(backlog_seconds, now)
+        return backlog_seconds + margin_seconds > self._congestion.get_backlog_limit(now)
+
     @property
     def is_full(self) -> bool:
-        return (
-            self._claimed_thread_count >= 2 * self.thread_count
-            and self._pending_seconds > MAX_QUEUE_SECONDS * self.thread_count
-        )
+        is_saturated = self._search_count >= 2 * self.thread_count
+        return is_saturated and self._exceeds_limit(self._get_backlog_seconds())
 
     async def measure_backlog(self, request_count: int) -> ProbeReply:
         """`request_count` requests are being received or searched.
@@ -54,12 +61,21 @@ class ScoringExecutor:
         started_at = time.perf_counter()
         await asyncio.sleep(0)
         loop_seconds = (time.perf_counter() - started_at) * _LOOP_ITERATIONS_PER_REQUEST
-        seconds = self._pending_seconds / self.thread_count if self._claimed_thread_count else 0.0
-        is_saturated = max(request_count, self._claimed_thread_count) >= 2 * self.thread_count
-        seconds += loop_seconds * is_saturated
-        return ProbeReply(
-            backlog_seconds=seconds, is_full=is_saturated and seconds > _MAX_PROBED_QUEUE_SECONDS
-        )
+        is_saturated = max(request_count, self._search_count) >= 2 * self.thread_count
+        seconds = self._get_backlog_seconds() + loop_seconds * is_saturated
+        is_full = is_saturated and self._exceeds_limit(seconds, _PROBE_MARGIN_SECONDS)
+        return ProbeReply(backlog_seconds=seconds, is_full=is_full)
+
+    def _count_slices(self, estimated_seconds: float, top_count: int | None) -> int:
+        """Each slice adds CPU time, so a search that must queue gets at most two.
+
+        The verdict mode would queue again for each of its phases.
+        """
+        if self._congestion.is_overloaded(time.monotonic()):
+            return 1
+        idle_count = self.thread_count - self._slice_count
+        limit = min(max(idle_count, 2 if top_count is None else 1), self.thread_count)
+        return min(int(estimated_seconds / _SLICE_SECONDS) + 1, limit)
 
     async def search_patches(
         self,
@@ -72,37 +88,35 @@ class ScoringExecutor:
     ) -> tuple[Distances, VectorIds, float]:
         """Return the distances, the vector IDs and the thread-seconds that the search took."""
         if self.is_full:
-            raise OverloadedError(f"the scoring queue holds over {MAX_QUEUE_SECONDS} s of work")
+            raise OverloadedError("this node's scoring queue is full")
         workload = (part_type, top_count is None, upper_bounds is None, len(patches).bit_length())
         seconds_per_patch = self._seconds_per_patch.get(workload, _INITIAL_SECONDS_PER_PATCH)
         estimated_seconds = seconds_per_patch * len(patches)
-        idle_count = self.thread_count - self._claimed_thread_count
-        thread_count = max(min(int(estimated_seconds / _THREAD_SLICE_SECONDS), idle_count), 1)
-
-        def run_search() -> tuple[Distances, VectorIds, float]:
-            started_at = time.perf_counter()
-            distances, vector_ids = search_indexes(
-                indexes,
-                patches,
-                upper_bounds=upper_bounds,
-                excluded_row_ids=excluded_ids,
-                top_count=top_count,
-                thread_count=thread_count,
-            )
-            return distances, vector_ids, (time.perf_counter() - started_at) * thread_count
-
-        self._claimed_thread_count += thread_count
+        slice_count = self._count_slices(estimated_seconds, top_count)
+        search = functools.partial(
+            search_indexes,
+            indexes,
+            patches,
+            upper_bounds=upper_bounds,
+            excluded_row_ids=excluded_ids,
+            top_count=top_count,
+            thread_count=slice_count,
+        )
+        self._search_count += 1
+        self._slice_count += slice_count
         self._pending_seconds += estimated_seconds
         try:
-            result = await asyncio.get_running_loop().run_in_executor(self._threads, run_search)
+            result, seconds = await self._pool.run_search(search, is_split=slice_count > 1)
         finally:
-            self._claimed_thread_count -= thread_count
+            self._search_count -= 1
+            self._slice_count -= slice_count
             self._pending_seconds -= estimated_seconds
-        seconds = result[2]
-        step = 0.2 if workload in self._seconds_per_patch else 1.0
-        self._seconds_per_patch[workload] = seconds_per_patch + step * (
-            seconds / max(len(patches), 1) - seconds_per_patch
-        )
+        sample = seconds / max(len(patches), 1)
+        if (estimate := self._seconds_per_patch.get(workload)) is not None:
+            # The first search of a bank can be far slower than the rest, from page faults.
+            estimate = min(estimate, _MAX_SAMPLE_RATIO * sample)
+            sample = estimate + 0.2 * (min(sample, _MAX_SAMPLE_RATIO * estimate) - estimate)
+        self._seconds_per_patch[workload] = sample
         share = seconds / (self.thread_count * _UTILIZATION_WINDOW_SECONDS)
         self._utilization, self._utilization_at = self.get_utilization() + share, time.monotonic()
-        return result
+        return *result, seconds

@@ -28,8 +28,11 @@ def test_hedges_back_off_when_no_replica_answers(monkeypatch):
         version=0,
     )
     routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
-    scorer = fan_out.FanOut(None, NodeHealth(), routes, None)
+    health = NodeHealth()
+    health.record_utilization("a", 0.5)
+    scorer = fan_out.FanOut(None, health, routes, None)
     for _ in range(5):
         asyncio.run(scorer.score_patches(np.zeros((800, 4), np.float32), ScoreQuery()))
     assert delays[::2] == pytest.approx([0.1, 0.25, 0.625, 1.0, 1.0])
-    assert delays[1::2] == pytest.approx([4 * seconds for seconds in delays[::2]])
+    # Node b has never answered, so it also gets time for a handshake.
+    assert delays[1::2] == pytest.approx([4 * seconds + 0.1 for seconds in delays[::2]])

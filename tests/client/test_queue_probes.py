@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from refbank.client import queue_probes
 from refbank.client.failover import NodeHealth
 from refbank.client.queue_probes import QueueProber
 from refbank.client.replicas import Replicas
@@ -14,6 +15,7 @@ from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardReq
 from refbank.protocol.transport import NodeUnreachableError
 
 FULL_SECONDS = 1.0
+REQUEST = ShardRequest(part_type="door", shards=(0,), query=ScoreQuery(), patch_count=800)
 
 
 class ScriptedTransport:
@@ -32,9 +34,17 @@ class ScriptedTransport:
         return Frame(msgspec.json.encode(reply), b"")
 
 
+def create_replicas(transport, urls):
+    route = SimpleNamespace(
+        replicas=[Replica(url=url, site="main", version=1, shards=(0,)) for url in urls]
+    )
+    routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
+    return Replicas(transport, NodeHealth(), routes, None)
+
+
 def select_url(**backlogs):
     async def probe_nodes():
-        prober = QueueProber(ScriptedTransport(backlogs))
+        prober = QueueProber(ScriptedTransport(backlogs), NodeHealth())
         try:
             return (await prober.select_url(list(backlogs)))[0]
         finally:
@@ -65,7 +75,7 @@ def test_overload_needs_a_refusal_from_both_nodes():
     ids=["fast search", "slow search", "slow network"],
 )
 def test_probes_are_sent_only_when_they_can_pay(latency_seconds, node_seconds, expected):
-    prober = QueueProber(ScriptedTransport({}))
+    prober = QueueProber(ScriptedTransport({}), NodeHealth())
     prober.record_answer(latency_seconds, node_seconds)
     assert prober.is_active == expected
 
@@ -83,11 +93,24 @@ def test_hedge_sends_patches_only_once_the_other_replica_has_room():
             await asyncio.Event().wait()
         return len(backlogs), ShardReply()
 
-    route = SimpleNamespace(
-        replicas=[Replica(url=url, site="main", version=1, shards=(0,)) for url in "ab"]
-    )
-    routes = SimpleNamespace(get_route=lambda: route, request_refresh=lambda: None)
-    request = ShardRequest(part_type="door", shards=(0,), query=ScoreQuery(), patch_count=800)
-    replicas = Replicas(DrainingTransport(), NodeHealth(), routes, None)
-    assert asyncio.run(replicas.send_request(request, send_to_url)) == 0
+    replicas = create_replicas(DrainingTransport(), "ab")
+    assert asyncio.run(replicas.send_request(REQUEST, send_to_url)) == 0
     assert sorted(sent_urls) == ["a", "b"]
+
+
+@pytest.mark.parametrize("failure", [None, NodeUnreachableError("refused")])
+def test_failed_node_does_not_keep_the_others_from_being_compared(failure, monkeypatch):
+    monkeypatch.setattr(queue_probes, "_SILENCE_SECONDS", 0.0)
+    replicas = create_replicas(ScriptedTransport({"a": failure, "b": 0.02, "c": 0.01}), "abc")
+
+    async def send_to_url(url):
+        if url == "a":
+            raise NodeUnreachableError("refused")
+        return url, ShardReply(utilization=0.9, seconds=1.0)
+
+    async def send_requests():
+        urls = [await replicas.send_request(REQUEST, send_to_url) for _ in range(60)]
+        await replicas.close()
+        return urls
+
+    assert asyncio.run(send_requests())[20:].count("c") >= 38

@@ -52,6 +52,9 @@ class NodeHealth:
     def record_connection(self, url: str) -> None:
         self._utilizations.setdefault(url, (0.0, -float("inf")))
 
+    def has_answered(self, url: str) -> bool:
+        return url in self._utilizations
+
     def is_unreachable(self, url: str) -> bool:
         return self._silence_counts[url] > 0 and self._penalty_ends[url] > time.monotonic()
 
@@ -63,7 +66,7 @@ class NodeHealth:
             if now - measured_at > _UTILIZATION_LIFETIME_SECONDS:
                 utilization = 0.3
             weight = max(1.0 - utilization, 0.1) ** 3
-            if url not in self._utilizations:
+            if not self.has_answered(url):
                 weight *= _UNUSED_NODE_WEIGHT
             return max(self._penalty_ends.get(url, 0.0), now), random.expovariate(weight)
 

@@ -7,10 +7,12 @@ spend long on the nodes (journal/replica-choice.md).
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import Sequence
 
 import msgspec
 
+from refbank.client.failover import NodeHealth
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply
@@ -19,16 +21,18 @@ from refbank.protocol.transport import NodeUnreachableError, Transport
 _MIN_NODE_SECONDS = 0.02  # faster requests gain too little from a probe
 _MAX_WAIT_SECONDS = 0.05  # for the first reply
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first node is idle
+_SILENCE_SECONDS = 0.1  # a node whose probe takes longer is passed over until it answers
 _PROBE_TIMEOUT_SECONDS = 10.0
 
 
 class QueueProber:
     """The probes of one part type."""
 
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+    def __init__(self, transport: Transport, health: NodeHealth) -> None:
+        self._transport, self._health = transport, health
         self._gain_seconds = 0.0  # moving average; probes are sent while it is positive
         self._probes: dict[str, asyncio.Task[ProbeReply | RefbankError]] = {}
+        self._probed_at: dict[str, float] = {}
 
     @property
     def is_active(self) -> bool:
@@ -47,8 +51,10 @@ class QueueProber:
             async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                 frame = await self._transport.exchange_frames(url, SHARD_SCORES_PATH, b"", ())
         except RefbankError as error:
+            self._health.record_failure(url, unreachable=isinstance(error, NodeUnreachableError))
             return error
         except TimeoutError:
+            self._health.record_failure(url, unreachable=True)
             return NodeUnreachableError(f"{url} did not answer a probe")
         reply = msgspec.json.decode(frame.header, type=ProbeReply)
         return OverloadedError(f"the scoring queue of {url} is full") if reply.is_full else reply
@@ -57,12 +63,21 @@ class QueueProber:
         """A late probe keeps running, because cancelling it would close its connection."""
         if url not in self._probes or self._probes[url].done():
             self._probes[url] = asyncio.create_task(self._request_backlog(url))
+            self._probed_at[url] = time.monotonic()
         return self._probes[url]
 
-    async def check_capacity(self, url: str) -> None:
-        """Return once `url` has answered that its queue is not full."""
+    def is_silent(self, url: str) -> bool:
+        return (
+            url in self._probes
+            and not self._probes[url].done()
+            and time.monotonic() - self._probed_at[url] > _SILENCE_SECONDS
+        )
+
+    async def measure_backlog(self, url: str) -> float:
+        """Return the backlog of `url` in seconds, or raise if its queue is full."""
         if isinstance(reply := await asyncio.shield(self._start_probe(url)), RefbankError):
             raise reply
+        return reply.backlog_seconds
 
     async def select_url(self, urls: Sequence[str]) -> tuple[str | None, float]:
         """Return the less loaded of the first two `urls` and its backlog, or else (None, 0).

@@ -23,6 +23,7 @@ from refbank.protocol.transport import Transport
 Shards = tuple[int, ...]
 
 _MIN_HEDGE_SECONDS = 0.07
+_HANDSHAKE_SECONDS = 0.1  # a hedge during a slow handshake would only cause another
 _INITIAL_PART_SECONDS = 0.04
 _LAGGING_SECONDS = 2.0  # how long a replica is avoided after refusing a version that it lacks
 _MAX_ASSUMED_SECONDS = 0.4  # the latency of a part, while no replica answers in time
@@ -45,7 +46,7 @@ class Replicas:
     ) -> None:
         self._health, self._routes, self._site = health, routes, site
         self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
-        self._prober = QueueProber(transport)
+        self._prober = QueueProber(transport, health)
         self._lagging_until: dict[str, float] = {}  # by URL
 
     async def close(self) -> None:
@@ -90,7 +91,7 @@ class Replicas:
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
         if all(self._health.is_unreachable(url) or self._is_lagging(url) for url in urls):
             urls = self._health.sort_urls(replica.url for replica in replicas)
-        return urls
+        return sorted(urls, key=self._prober.is_silent)
 
     def _record_refusal(self, url: str, query: ScoreQuery, error: UnavailableError) -> None:
         if isinstance(error, OverloadedError):
@@ -127,7 +128,9 @@ class Replicas:
         async def request_scores(url: str) -> ScoreResult:
             try:
                 if self._prober.is_active and url != probed_url:
-                    await self._prober.check_capacity(url)
+                    hedge_backlog_seconds = await self._prober.measure_backlog(url)
+                    if late_count:  # The late node's queue is probably as long.
+                        await asyncio.sleep(hedge_backlog_seconds)
                 started_at = time.monotonic()
                 result, reply = await send_to_url(url)
             except UnavailableError as error:
@@ -142,11 +145,14 @@ class Replicas:
             self._part_seconds += step * (seconds - self._part_seconds)
             return result
 
-        async def wait_until_late(_: str) -> None:
+        async def wait_until_late(url: str) -> None:
             """If a hedge is late too, the cause is probably congestion, which more would deepen."""
             nonlocal late_count
             seconds = max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count)
-            await asyncio.sleep(seconds * (4 if late_count else 1) + 1.5 * backlog_seconds)
+            allowed_seconds = seconds * (4 if late_count else 1) + 1.5 * backlog_seconds
+            if not self._health.has_answered(url):
+                allowed_seconds += _HANDSHAKE_SECONDS
+            await asyncio.sleep(allowed_seconds)
             if late_count:
                 self._part_seconds = max(self._part_seconds, min(seconds, _MAX_ASSUMED_SECONDS))
             late_count += 1

@@ -35,4 +35,4 @@ def test_hedges_back_off_when_no_replica_answers(monkeypatch):
         asyncio.run(scorer.score_patches(np.zeros((800, 4), np.float32), ScoreQuery()))
     assert delays[::2] == pytest.approx([0.1, 0.25, 0.625, 1.0, 1.0])
     # Node b has never answered, so it also gets time for a handshake.
-    assert delays[1::2] == pytest.approx([4 * seconds + 0.1 for seconds in delays[::2]])
+    assert delays[1::2] == pytest.approx([4 * seconds + 0.5 for seconds in delays[::2]])

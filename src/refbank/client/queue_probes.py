@@ -56,10 +56,11 @@ class QueueProber:
         except TimeoutError:
             self._health.record_failure(url, unreachable=True)
             return NodeUnreachableError(f"{url} did not answer a probe")
+        self._health.record_connection(url)
         reply = msgspec.json.decode(frame.header, type=ProbeReply)
         return OverloadedError(f"the scoring queue of {url} is full") if reply.is_full else reply
 
-    def _start_probe(self, url: str) -> asyncio.Task[ProbeReply | RefbankError]:
+    def start_probe(self, url: str) -> asyncio.Task[ProbeReply | RefbankError]:
         """A late probe keeps running, because cancelling it would close its connection."""
         if url not in self._probes or self._probes[url].done():
             self._probes[url] = asyncio.create_task(self._request_backlog(url))
@@ -75,7 +76,7 @@ class QueueProber:
 
     async def measure_backlog(self, url: str) -> float:
         """Return the backlog of `url` in seconds, or raise if its queue is full."""
-        if isinstance(reply := await asyncio.shield(self._start_probe(url)), RefbankError):
+        if isinstance(reply := await asyncio.shield(self.start_probe(url)), RefbankError):
             raise reply
         return reply.backlog_seconds
 
@@ -84,7 +85,7 @@ class QueueProber:
 
         Raises OverloadedError if both are full, which spares them from receiving the part.
         """
-        pending = {self._start_probe(url): url for url in urls[:2]}
+        pending = {self.start_probe(url): url for url in urls[:2]}
         backlogs: dict[str, float] = {}
         full_count, timeout_seconds = 0, _MAX_WAIT_SECONDS
         while pending and 0 not in backlogs.values():

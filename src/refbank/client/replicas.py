@@ -23,7 +23,7 @@ from refbank.protocol.transport import Transport
 Shards = tuple[int, ...]
 
 _MIN_HEDGE_SECONDS = 0.07
-_HANDSHAKE_SECONDS = 0.1  # a hedge during a slow handshake would only cause another
+_HANDSHAKE_SECONDS = 0.5  # a hedge during a slow handshake would only cause another
 _INITIAL_PART_SECONDS = 0.04
 _LAGGING_SECONDS = 2.0  # how long a replica is avoided after refusing a version that it lacks
 _MAX_ASSUMED_SECONDS = 0.4  # the latency of a part, while no replica answers in time
@@ -48,6 +48,7 @@ class Replicas:
         self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
         self._prober = QueueProber(transport, health)
         self._lagging_until: dict[str, float] = {}  # by URL
+        self._contacted_urls: set[str] = set()  # their handshakes may still be running
 
     async def close(self) -> None:
         await self._prober.close()
@@ -91,7 +92,23 @@ class Replicas:
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
         if all(self._health.is_unreachable(url) or self._is_lagging(url) for url in urls):
             urls = self._health.sort_urls(replica.url for replica in replicas)
-        return sorted(urls, key=self._prober.is_silent)
+        return sorted(self._avoid_handshakes(urls), key=self._prober.is_silent)
+
+    def _avoid_handshakes(self, urls: list[str]) -> list[str]:
+        """Put connected replicas first. If `urls` prefers another, connect in the background."""
+        health = self._health
+        reordered = sorted(
+            urls,
+            key=lambda url: (
+                health.is_unreachable(url) or self._is_lagging(url),
+                not health.has_answered(url),
+                not health.has_answered(url) and url not in self._contacted_urls,
+            ),
+        )
+        if urls and health.has_answered(reordered[0]) and not health.has_answered(urls[0]):
+            self._prober.start_probe(urls[0])
+        self._contacted_urls.update(reordered[: 2 if self._prober.is_active else 1])
+        return reordered
 
     def _record_refusal(self, url: str, query: ScoreQuery, error: UnavailableError) -> None:
         if isinstance(error, OverloadedError):

@@ -40,6 +40,9 @@ class Scorer:
         self._refresh_task: asyncio.Task[None] | None = None
         self._preparation: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
+        self._first_route_lock = asyncio.Lock()
+        # Stations that start together must not refresh together.
+        self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS * random.uniform(0.7, 1.0)
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
 
@@ -58,9 +61,10 @@ class Scorer:
 
     def start_preparation(self) -> None:
         async def prepare_scoring() -> None:
-            await self._refresh_route_quietly()
-            if self._route is not None:
-                await connect_to_replicas(self._connection, self._route, self._site)
+            with contextlib.suppress(RefbankError, TimeoutError):
+                async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+                    await self._fetch_first_route()
+                    await connect_to_replicas(self._connection, self.get_route(), self._site)
 
         if self._preparation is None or self._preparation.done():
             self._preparation = asyncio.create_task(prepare_scoring())
@@ -85,6 +89,11 @@ class Scorer:
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
         self._route = msgspec.json.decode(body, type=Route)
 
+    async def _fetch_first_route(self) -> None:
+        async with self._first_route_lock:  # Concurrent requests would each open a connection.
+            if self._route is None:
+                await self._refresh_route()
+
     async def _refresh_route_quietly(self) -> None:
         with contextlib.suppress(RefbankError, TimeoutError):
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
@@ -94,8 +103,8 @@ class Scorer:
         self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None
     ) -> ScoreResult:
         if self._route is None:
-            await self._refresh_route()
-        elif time.monotonic() - self._refreshed_at > ROUTE_LIFETIME_SECONDS:
+            await self._fetch_first_route()
+        elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
             self.request_refresh()
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
         try:

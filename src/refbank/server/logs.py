@@ -36,8 +36,8 @@ class JsonFormatter(logging.Formatter):
 
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """Omit uvloop's error for a TLS read that was scheduled before its peer disconnected."""
-    transport, error = context.get("transport"), context.get("exception")
-    if not (transport and transport.is_closing() and str(error).endswith("the handler is closed")):
+    is_tls_error = context["message"] == "Fatal error on SSL protocol"
+    if not (is_tls_error and str(context.get("exception")).endswith("the handler is closed")):
         loop.default_exception_handler(context)
 
 

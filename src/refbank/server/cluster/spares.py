@@ -12,6 +12,7 @@ import time
 
 import msgspec
 
+from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.peers import Peers
@@ -63,6 +64,8 @@ class Spare:
     async def request_replacement(self) -> None:
         if (failed := self.find_failed_member(time.monotonic())) is None:
             return
+        if not self._peers.list_writable([self._peers.member]):
+            raise UnavailableError("this spare cannot write to its disk")
         voter = random.choice(self._peers.list_admitted(self._catalog.list_voters()))
         request = ReplacementRequest(failed_id=failed.node_id, spare_id=self._peers.member.node_id)
         await self._peers.call_peer(voter, "POST", REPLACEMENT_PATH, message=request)

@@ -26,12 +26,12 @@ def list_commands(size, features, output_directory):
     growth = ["benchmarks/storage.py", "growth"]
     return [
         coreset,
-        [*cluster, *select_for_size("--flood-seconds 30", "--increment-count 20")],
-        *(
-            [*cluster, "--profile", profile, "--flood-seconds", "0"]
-            for profile in PROFILES
-            if profile != "clustered"
-        ),
+        [*cluster, *select_for_size("", "--increment-count 24")],
+        [
+            "benchmarks/cluster_flood.py",
+            *select_for_size("--capacity 50000 --window-seconds 30", ""),
+        ],
+        *([*cluster, "--profile", profile] for profile in PROFILES if profile != "clustered"),
         [*growth, *select_for_size("--capacity 20000 --row-count 100", "")],
         [
             *growth,

@@ -23,7 +23,6 @@ from cluster import (
     get_workload_name,
     open_cluster,
 )
-from refbank.testing.fleet.uploading import fill_part_types
 
 from refbank import Client
 from refbank.protocol.config_files import ClientConfig, read_config_file
@@ -31,6 +30,7 @@ from refbank.testing.fleet.processes import create_process_pool
 from refbank.testing.fleet.report import create_report
 from refbank.testing.fleet.scenario import override_scenario
 from refbank.testing.fleet.simulation import simulate_fleet
+from refbank.testing.fleet.uploading import fill_part_types
 
 UPLOAD_BUDGET_ROW_COUNT = 16_384
 MAX_PUBLICATION_SECONDS = 900

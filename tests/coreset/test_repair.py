@@ -170,10 +170,10 @@ def test_certificate_is_exact_at_extreme_scales(create_bank, offset, scale):
 
 
 def test_candidates_and_reads_are_bounded(create_bank, monkeypatch):
-    read_vectors = sources.ArraySource.read_vectors
+    read_vectors, row_counts = sources.ArraySource.read_vectors, []
 
     def read_checked_batch(source, vector_ids):
-        assert 1 <= len(vector_ids) <= 16
+        row_counts.append(len(vector_ids))
         assert (np.diff(vector_ids) > 0).all()
         return read_vectors(source, vector_ids)
 
@@ -183,6 +183,8 @@ def test_candidates_and_reads_are_bounded(create_bank, monkeypatch):
     rng, bank = np.random.default_rng(0), create_bank(25)
     bank.merge(*rng.random((9, 100, 3)))
     bank.merge(retracted_ids=bank.member_ids.tolist())
+    assert row_counts[:4] == [400, 400, 100, 75]  # the children of each tree merge
+    assert 1 <= min(row_counts) <= max(row_counts[4:]) <= 25 + 1
 
 
 @pytest.fixture

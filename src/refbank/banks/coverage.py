@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from refbank.banks.contributions import VectorReader
+from refbank.banks.vector_reader import VectorReader
 from refbank.search import ExactIndex, search_indexes
 from refbank.vectors import Distances, VectorIds
 

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import numpy as np
 
-from refbank.banks.contributions import VectorReader
 from refbank.banks.row_changes import read_row_changes, replay_row_changes
 from refbank.banks.store import PartTypeStore
+from refbank.banks.vector_reader import VectorReader
 from refbank.errors import NotFoundError
 from refbank.protocol.manifests import Manifest
 from refbank.search import ExactIndex

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
 from refbank.banks.compaction import Compaction
-from refbank.banks.contributions import CONTRIBUTION_DTYPE, VectorReader
+from refbank.banks.contributions import CONTRIBUTION_DTYPE
 from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
@@ -30,6 +30,7 @@ from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.shards import LoadedShard, load_shard
 from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
 from refbank.banks.tasks import MergeTask
+from refbank.banks.vector_reader import VectorReader
 from refbank.coreset import (
     CoverageState,
     RepairResult,
@@ -91,7 +92,7 @@ def run_merge_task(
         (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
         for leaf in task.leaves
     ]
-    reader = VectorReader(blobs, table, task.dimension)
+    reader = VectorReader(blobs, table, task.dimension, thread_count)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
     indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
@@ -186,7 +187,7 @@ def build_draft(
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
-    reader = VectorReader(blobs, ledger.table, part_type.dimension)
+    reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
     write_run = functools.partial(StoredRun.write, blobs)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())

@@ -13,11 +13,12 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from refbank.banks.contributions import VectorReader, read_contribution
+from refbank.banks.contributions import read_contribution
 from refbank.banks.history import create_table
 from refbank.banks.row_changes import replay_row_changes
 from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore, iterate_chain
+from refbank.banks.vector_reader import VectorReader
 from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import LedgerEntry
 from refbank.protocol.manifests import Manifest, encode_manifest
@@ -63,7 +64,7 @@ class _Verifier:
         self._entries = [entry for chunk in self._chunks for entry in chunk.entries]
         self._retracted_ids = {r.contribution_id for c in self._chunks for r in c.retractions}
         table = create_table(self._entries, manifest.version)
-        self._reader = VectorReader(store.blobs, table, manifest.dimension)
+        self._reader = VectorReader(store.blobs, table, manifest.dimension, thread_count)
 
     def _advance_progress(self, vector_count: int) -> None:
         self._completed_count += vector_count

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from refbank.coreset.sources import VectorSource, read_all_vectors, read_batches
+from refbank.coreset.sources import VectorSource, read_batches
 from refbank.coreset.state import Assignments, find_positions
 from refbank.search import ExactIndex, search_indexes
 from refbank.vectors import VectorIds
@@ -63,7 +63,7 @@ class BankIndexes:
         for batch, vectors in read_batches(self._source, assignments.vector_ids):
             ids, covering_ids, bounds = assignments.select(batch)
             distances, nearest_ids = search_indexes(
-                [self._prepare_index(segment) for segment in segments],
+                [self._prepare_index(segment, len(assignments.vector_ids)) for segment in segments],
                 vectors,
                 upper_bounds=bounds,
                 excluded_row_ids=ids if excludes_self else None,
@@ -76,12 +76,14 @@ class BankIndexes:
             )
         self.rescored_count += len(assignments.vector_ids)
 
-    def _prepare_index(self, segment: _Segment) -> ExactIndex:
+    def _prepare_index(self, segment: _Segment, query_count: int) -> ExactIndex:
         if segment.index is None:
             segment.index = ExactIndex.build(
-                read_all_vectors(self._source, segment.member_ids),
+                self._source.read_vectors(segment.member_ids),
                 row_ids=segment.member_ids,
                 thread_count=self._thread_count,
+                # Later rounds rescore about as many vectors as the segment has rows.
+                expected_query_count=query_count + len(segment.member_ids),
             )
         elif segment.removed_ids:
             no_vectors = np.empty((0, segment.index.dimension), np.float32)

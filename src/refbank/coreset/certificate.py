@@ -19,9 +19,8 @@ def find_closest_members(bank: WorkingBank, count: int) -> Indices:
     columns = bank.members.columns
     window_size = max(count, FIRST_RESCORE_COUNT)
     while True:
-        window = np.flatnonzero(find_largest(-columns.distances, window_size))
+        window = bank.members.find_least_distant(window_size)
         window = window[columns.neighbor_ids[window] >= 0]
-        window = window[np.argsort(columns.distances[window], kind="stable")]
         is_stale = bank.members.find_slots(columns.neighbor_ids[window]) < 0
         current_count = int(is_stale.argmax()) if is_stale.any() else count
         if 2 * current_count >= count:

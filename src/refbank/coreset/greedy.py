@@ -30,6 +30,7 @@ Indices = NDArray[np.int64]
 DIRECT_ROW_COUNT = 512  # subsets up to this size run the plain loop
 SUBSET_DIVISOR = 4
 MAX_DEPENDENT_FRACTION = 0.4  # a self-search does not pay if more rows are not isolated
+BOUNDED_QUERY_SPEEDUP = 8  # Queries with tight upper bounds repay less of an index's training.
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 512, 16384
 
 
@@ -188,7 +189,7 @@ class _Selection:
             self._vectors.take(rows, axis=0),
             row_ids=rows,
             thread_count=self._thread_count,
-            expected_query_count=query_count,
+            expected_query_count=query_count / BOUNDED_QUERY_SPEEDUP,
         )
 
     def _select_directly(self, rows: Indices, floor: float, floor_index: int) -> None:

@@ -4,8 +4,11 @@ from __future__ import annotations
 
 import numpy as np
 
+from refbank.coreset.greedy import find_largest
 from refbank.coreset.state import Indices, Members
 from refbank.vectors import VectorIds
+
+_SAMPLE_STRIDE = 64
 
 
 class MemberTable:
@@ -13,8 +16,14 @@ class MemberTable:
         self.columns = Members._make(column.copy() for column in members)
         self._free_slots = np.flatnonzero(members.vector_ids < 0)
         # Ascending vector IDs with their slots: of the initial rows, and of the inserted rows.
-        slots = np.argsort(members.vector_ids)
-        self._lookups = [(members.vector_ids[slots], slots), (slots[:0], slots[:0])]
+        # Sorting them as one integer is five times as fast as `argsort`.
+        slot_bits = len(members.vector_ids).bit_length()
+        keys = members.vector_ids << slot_bits | np.arange(len(members.vector_ids))
+        keys.sort()
+        self._lookups = [
+            (keys >> slot_bits, keys & (1 << slot_bits) - 1),
+            (np.empty(0, np.int64),) * 2,
+        ]
 
     @property
     def count(self) -> int:
@@ -30,6 +39,16 @@ class MemberTable:
                 is_found = (self.columns.vector_ids[slots] == keys) & (keys >= 0)
                 result[order[is_found]] = slots[is_found]
         return result
+
+    def find_least_distant(self, count: int) -> Indices:
+        """Return the `count` slots with the least distances, ascending; ties by slot."""
+        distances = self.columns.distances
+        sample = np.sort(distances[::_SAMPLE_STRIDE])
+        limit = sample[count // _SAMPLE_STRIDE * 9 // 8 + 8 :].min(initial=np.inf)
+        if len(slots := np.flatnonzero(distances <= limit)) < count:
+            slots = np.arange(len(distances))
+        slots = slots[find_largest(-distances[slots], count)]
+        return slots[np.argsort(distances[slots], kind="stable")]
 
     def insert_rows(self, rows: Members) -> None:
         row_count, slot_count = len(rows.vector_ids), len(self.columns.vector_ids)

@@ -18,7 +18,6 @@ from refbank.coreset.greedy import extend_greedy, find_largest
 from refbank.coreset.sources import (
     READ_BATCH_ROW_COUNT,
     VectorSource,
-    read_all_vectors,
     read_batches,
 )
 from refbank.coreset.state import (
@@ -209,10 +208,10 @@ class _Repair:
         bank, distances = self._bank, self._bank.resident.distances
         if len(positions := positions[distances[positions] > threshold]) == 0:
             return np.empty(0)
-        member_distances = bank.members.columns.distances
+        slots = bank.members.find_least_distant(len(positions))
+        member_distances = bank.members.columns.distances[slots]
         member_distances = member_distances[member_distances < distances[positions].max()]
-        limits = self._slack * np.sort(member_distances)[: len(positions)]
-        limits, window_size = np.maximum(limits, threshold), 0
+        limits, window_size = np.maximum(self._slack * member_distances, threshold), 0
         while True:
             positions = positions[np.argsort(-distances[positions], kind="stable")]
             count = int(np.count_nonzero(distances[positions[: len(limits)]] > limits))
@@ -243,7 +242,7 @@ class _Repair:
     ) -> None:
         bank, vector_ids = self._bank, candidates.vector_ids
         greedy = extend_greedy(
-            read_all_vectors(bank.source, vector_ids),
+            bank.source.read_vectors(vector_ids),
             candidates.distances,
             count,
             threshold,

@@ -10,7 +10,7 @@ import numpy as np
 
 from refbank.coreset.arrays import ArrayRecord
 from refbank.coreset.greedy import extend_greedy
-from refbank.coreset.sources import VectorSource, read_all_vectors
+from refbank.coreset.sources import VectorSource
 from refbank.vectors import Distances, VectorIds
 
 FAN_IN = 4
@@ -60,7 +60,7 @@ def merge_summaries(
 
     selection_distances, covering_ids = np.empty(0), np.empty(0, np.int64)
     if len(vector_ids) > capacity:
-        vectors = read_all_vectors(source, vector_ids)
+        vectors = source.read_vectors(vector_ids)
         greedy = extend_greedy(vectors, distances, capacity, threshold, thread_count=thread_count)
         radius = max(radius, greedy.distances.max())
         selection_distances, covering = (

@@ -21,6 +21,9 @@ from refbank.server.cluster.peers import Peers
 from refbank.server.ledger.archive import Archive
 from refbank.server.merging.workers import WorkerPool
 
+# Another node must first load the whole bank, which costs more than a tree that takes this long.
+_LOCAL_SECONDS = 15.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -66,7 +69,11 @@ class TreeRunner:
         own = self._peers.member
         executors = [own, *(m for m in self._peers.list_writable(archive.list_group()) if m != own)]
         running: Counter[Member] = Counter()
-        slots = asyncio.Semaphore(len(executors))
+        slots = asyncio.Semaphore(1)
+        for _ in executors[1:]:
+            asyncio.get_running_loop().call_later(
+                _LOCAL_SECONDS if bank_blobs else 0.0, slots.release
+            )
 
         async def dispatch_task(request: TaskRequest) -> str:
             member = min(executors, key=running.__getitem__)

@@ -70,7 +70,9 @@ On the idle machine, with 1M rows, alternating c0b1f03 (which already pools conn
 | Served at twice the peak | 801, 848, 778 | 1,193, 1,303, 1,255 |
 | Median refusal, ms | 828, 1,594, 1,754 | 9, 8, 8 |
 
-## Still open
+## Open at 0.1.0
+
+[scoring-queue.md](scoring-queue.md) follows these up.
 
 - One of three final `clustered` runs missed 100 ms, and refused 138 parts with a node paused. Its
   parts per core-second fell from 104 at the peak to 86, so 70% of the peak was probably 85% of what

@@ -1,0 +1,65 @@
+# A node's scoring queue
+
+**Problems at 0.1.0.** The full fleet refused 2 parts just after a machine was destroyed, although
+the surviving replica had spare cores. An idle cluster refused a part after all its nodes had been
+paused for 5 s. On `overlapping`, a paused node gave a p99 of 830 ms, and a killed one 355 ms.
+
+**Method.** To compare policies on 5 busy cores, I replaced the search with a sleep of 40 or 80 ms,
+plus 6% for each further slice. The nodes (5 of 4 threads), clients and phases were those of
+`benchmarks/cluster_scoring.py`. One run each; each row includes those above.
+
+| | p99 at 70% | Paused, worst 10 s | Killed, worst 10 s | Served at twice the peak | Refusal p50, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 120 | 306 | 257 | 95% | 631, 1,856 ms |
+| Bursts queued, slices in order of arrival, retries for 1 s (86d4b24) | 117 | 340 | 377 | 95% | 310, 3,119 |
+| A failed node is not probed | 110 | 175 | 191 | 89% | 1,290, 4,180 |
+| A hedge waits for its target's backlog; retries for 0.5 s again (b8ac267) | 117 | 175 | 174 | 98% | 3, 1,118 |
+
+The last run also had a third load process, which explains part of its faster refusals.
+
+## A burst is not an overload
+
+The backlog is an estimate: patches times a moving average of the seconds per patch. One stall of
+300 ms on four threads raised a 5 ms estimate to 180 ms, after which 8 parts filled the queue. A
+sample now counts as at most 3 times the estimate, and the estimate falls at once to 3 times a
+sample.
+
+A single limit cannot both absorb a burst and keep an overload's queue short. A node now queues
+0.8 s of work until its backlog has exceeded 0.15 s for about 1.5 s, and 0.3 s from then on.
+
+Longer retries in the client were the obvious fix. They only made an overload's refusals slower.
+
+## The paused node
+
+I had blamed the hedge delay, and planned keep-alive frames so that a client would see a pause at
+once. That was wrong: only the few parts in flight wait for a hedge, under 1% of a 10 s window.
+
+The cause was the choice of the two nodes to probe. A utilization older than 5 s counts as 0.3, so
+the silent node had 150 times the weight of a survivor at 87%. It took one probe of nearly every
+part, and the survivors were in effect chosen at random. A failed probe now penalizes its node, and a
+node with an unanswered probe goes last.
+
+The longer queue also accepted hedges that the short one had refused, which doubled the work at the
+start of an overload. A hedge now first waits as long as its target's backlog.
+
+## Splitting a slow search
+
+`python experiments/split_policies.py`, for a 60 ms search: p50 and p99 in ms, and relative CPU time.
+
+| Slices | 5 nodes at 70% | 4 nodes at 87.5% |
+| --- | --- | --- |
+| Never split | 72, 152, 1.00 | 86, 197, 1.00 |
+| One for each idle thread (0.1.0) | 66, 151, 1.03 | 89, 198, 1.01 |
+| Always 2 | 48, 131, 1.06 | 76, 187, 1.06 |
+| Always 4 | 50, 142, 1.18 | 2,207, 4,042, 1.18 |
+| 2 while the backlog is under one search | 49, 154, 1.05 | 77, 199, 1.04 |
+| **One for each idle thread, at least 2** | 51, 131, 1.08 | 77, 188, 1.06 |
+
+Splitting only over idle threads does nothing for the tail, since the slowest parts are those that
+found none. Slices now wait in the same queue as whole searches. The real nodes gained less than the
+simulated 13%: 120 to between 110 and 117 ms.
+
+I also simulated clients that split a part over 2 or all 5 nodes (p99 121 and 131 ms), and a perfect
+choice of the shortest queue (120 ms). Even with a quarter of the splitting overhead, the best
+policy gave 93 ms. So with lines of 6 cameras on 20 cores at 70%, the p99 is at least 1.5 searches,
+and about 2 in practice. Only a search of under 50 ms can hold 100 ms there.

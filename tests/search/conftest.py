@@ -10,7 +10,7 @@ def _search_by_brute_force(vectors, row_ids, patches, excluded_row_ids=None):
     for index, patch in enumerate(patches):
         row_distances = compute_distances(np.broadcast_to(patch, vectors.shape), vectors)
         if excluded_row_ids is not None:
-            row_distances[row_ids == excluded_row_ids[index]] = np.inf
+            row_distances[np.isin(row_ids, excluded_row_ids[index])] = np.inf
         distances[index] = row_distances.min(initial=np.inf)
         if np.isfinite(distances[index]):
             nearest_ids[index] = row_ids[row_distances == distances[index]].min()

@@ -47,6 +47,16 @@ def test_upper_bounds_are_inclusive(bank):
     assert_results_equal(search_indexes([index], patches, upper_bounds=bounds), expected)
 
 
+def test_two_excluded_rows_give_the_third_nearest_row(bank, search_by_brute_force):
+    rows, _, index = bank
+    second_ids = search_indexes([index], rows[:150], excluded_row_ids=np.arange(150))[1]
+    excluded = np.column_stack([np.append(np.arange(149), -1), second_ids])
+    assert_results_equal(
+        search_indexes([index], rows[:150], excluded_row_ids=excluded),
+        search_by_brute_force(rows, np.arange(len(rows)), rows[:150], excluded),
+    )
+
+
 def test_excluded_row_gives_the_nearest_other_row(bank, search_by_brute_force):
     rows, _, index = bank
     excluded = np.append(np.arange(149), -1)

@@ -104,6 +104,7 @@ def create_points(line, *points):
 def test_a_witness_stays_covered_when_its_row_is_evicted(line):
     line.create_part_type(capacity=5)
     line.publish_vectors(create_points(line, (0, 0), (10.5, 0), (100, 0), (110, 0), (200, 0)))
+    # Two witnesses are allowed, so the one that only two evictions would expose is not sent.
     exposed = create_points(line, (-9, 0), (19.5, 0))
     # Between two rows, very near one row, and near an isolated row.
     safe = create_points(line, (5, 5), (-1, 0), (209.5, 0))
@@ -116,6 +117,26 @@ def test_a_witness_stays_covered_when_its_row_is_evicted(line):
     assert receipt.digest == compute_vectors_digest(np.concatenate([required, exposed]))
     line.publish_vectors(create_points(line, (400, 0)))
     assert 12 < line.compute_distances(exposed).max() <= line.get_head().coverage_radius
+
+
+@pytest.mark.parametrize("excludes_two_rows", [True, False])
+def test_a_patch_without_a_third_row_nearby_is_a_witness(line, monkeypatch, excludes_two_rows):
+    score_patches = line.client.score_patches
+
+    def score_like_first_release(*arguments, excluded_vector_ids=None, **options):
+        if np.ndim(excluded_vector_ids) == 2:
+            raise errors.InvalidInputError("expected one excluded vector ID for each patch")
+        return score_patches(*arguments, excluded_vector_ids=excluded_vector_ids, **options)
+
+    if not excludes_two_rows:
+        monkeypatch.setattr(line.client, "score_patches", score_like_first_release)
+    line.create_part_type(capacity=5)
+    line.publish_vectors(create_points(line, (0, 0), (10, 0), (100, 0), (110, 0), (105, 14)))
+    patches = create_points(line, (300, 0), (5, 5), *[(105, 5)] * 60)
+    with line.open_station() as station:
+        station.add_approved_patches(patches)
+        (receipt,) = line.sync_station(station)
+    assert receipt.digest == compute_vectors_digest(patches[: 1 + excludes_two_rows])
 
 
 @pytest.mark.parametrize(("upload_budget", "expected_count"), [(100, 3), (2, 2)])
@@ -135,7 +156,7 @@ def test_a_defect_supplies_no_witness_to_a_later_contribution(line):
     defect = create_points(line, (0, 100), (10.5, 100), *[(x, 108) for x in range(-5, 2)])
     with line.open_station() as station:
         station.add_approved_patches(defect)
-        assert count_rows(line.sync_station(station)) == 6
+        assert count_rows(line.sync_station(station)) == 7
         station.add_approved_patches(create_points(line, (300, 0)))
         assert count_rows(line.sync_station(station)) == 1
 

@@ -119,7 +119,7 @@ class Scorer:
                 raise
             parameters, chunks = msgspec.structs.asdict(query), [*encode_array(patches)]
             if excluded_ids is not None:
-                parameters["excluded_count"] = len(excluded_ids)
+                parameters["excluded_count"] = excluded_ids.size
                 chunks.append(excluded_ids.tobytes())
             headers, body = await self._connection.request_once(
                 "POST",

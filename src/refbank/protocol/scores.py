@@ -25,15 +25,16 @@ Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
 
 
 def convert_excluded_ids(values: ArrayLike | None, patch_count: int) -> VectorIds | None:
+    """Return one or two vector IDs for each patch, as the rows of a matrix."""
     if values is None:
         return None
     array = np.asarray(values)
-    if array.dtype.kind not in "iu" or array.size != patch_count:
+    if array.dtype.kind not in "iu" or array.size not in (patch_count, 2 * patch_count):
         raise InvalidInputError(
             f"excluded_vector_ids has {array.size} values of dtype {array.dtype}; "
-            f"expected {patch_count} integers, one for each patch"
+            f"expected {patch_count} integers, one for each patch, or two for each"
         )
-    return array.astype("<i8").reshape(-1)
+    return array.astype("<i8").reshape(patch_count, 1 + (array.size > patch_count))
 
 
 class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -54,7 +55,7 @@ class ShardRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     query: ScoreQuery
     patch_count: Annotated[int, Meta(ge=0)]
     has_bounds: bool = False  # one float64 upper bound for each patch
-    has_exclusions: bool = False  # one int64 vector ID for each patch: a row that it ignores
+    has_exclusions: bool = False  # one or two int64 vector IDs a patch: rows that it ignores
 
 
 class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

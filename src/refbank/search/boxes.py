@@ -223,7 +223,8 @@ def seed_slots(
     count, total = int64(0), slot_count * SEED_LEAF_COUNT
     for slot_index in range(slot_count):
         slot, candidate = workspace.slots[slot_index], workspace.candidates[count]
-        excluded_row_id = workspace.queries[slot.query].excluded_row_id
+        query = workspace.queries[slot.query]
+        excluded_ids = query.excluded_row_id, query.smaller_excluded_row_id
         candidate.slot, candidate.score = slot_index, INFINITY
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
             if visitors[position] < 0:
@@ -255,7 +256,10 @@ def seed_slots(
                 if score >= candidate.score:
                     break
                 lane = find_first_bit(compare_at_most(scores, score))
-                if excluded_row_id < 0 or segment.row_ids[leaf.row_start + lane] != excluded_row_id:
+                if (
+                    excluded_ids[0] < 0
+                    or segment.row_ids[leaf.row_start + lane] not in excluded_ids
+                ):
                     candidate.score, candidate.error = score, leaf.error
                     candidate.row = slot.seed_row = leaf.row_start + lane
                     break

@@ -190,9 +190,9 @@ def search_indexes(
     """Return each patch's canonical distance to its nearest row in `indexes`, and that row's id.
 
     `patches` must have passed `convert_to_rows`. A tie goes to the smallest id. A patch without
-    a row at a distance of at most its upper bound gets (inf, -1). A patch ignores the row with
-    its excluded id; -1 excludes none. With `top_count`, only that many patches with the largest
-    distances (the first ones in a tie) keep their result, and the others get (nan, -1).
+    a row at a distance of at most its upper bound gets (inf, -1). A patch ignores the rows with
+    its one or two excluded ids; -1 excludes none. With `top_count`, only that many patches with the
+    largest distances (the first ones in a tie) keep their result, and the others get (nan, -1).
     """
     patches, count = np.ascontiguousarray(patches, np.float32), len(patches)
     for index in indexes:
@@ -202,15 +202,21 @@ def search_indexes(
             )
     if top_count is not None and top_count < 1:
         raise InvalidInputError(f"top_count is {top_count}; expected at least 1")
-    for name, values in ("upper_bounds", upper_bounds), ("excluded_row_ids", excluded_row_ids):
-        if values is not None and np.shape(values) != (count,):
-            raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected ({count},)")
+    for name, values, shapes in (
+        ("upper_bounds", upper_bounds, [(count,)]),
+        ("excluded_row_ids", excluded_row_ids, [(count,), (count, 1), (count, 2)]),
+    ):
+        if values is not None and np.shape(values) not in shapes:
+            expected = " or ".join(map(str, shapes))
+            raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected {expected}")
     if parts := [part for index in indexes for part in index._parts]:
         search = Search(get_scope(parts), patches, thread_count)
         if upper_bounds is not None:
             search.queries["distance"] = upper_bounds
         if excluded_row_ids is not None:
-            search.queries["excluded_row_id"] = excluded_row_ids
+            excluded_ids = np.c_[excluded_row_ids]
+            search.queries["excluded_row_id"] = excluded_ids.max(axis=1)
+            search.queries["smaller_excluded_row_id"] = excluded_ids.min(axis=1)
         if top_count is not None and top_count < count:
             search.find_farthest(top_count)
         else:

@@ -34,6 +34,7 @@ MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.0
 
 _NEW_QUERY = QUERY.allocate(1)
 _NEW_QUERY[["distance", "row_id", "excluded_row_id", "home_column"]] = np.inf, -1, -1, -1
+_NEW_QUERY["smaller_excluded_row_id"] = -1
 
 
 class Search:

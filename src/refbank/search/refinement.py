@@ -77,7 +77,10 @@ def verify_candidates(search: StructPointer, segment: StructPointer, count: int)
             vector = segment.vectors + candidate.row * dimension
             distance = compute_pointer_distance(patch, vector, dimension)
             row_id = segment.row_ids[candidate.row]
-            if distance > query.distance or row_id == query.excluded_row_id:
+            if distance > query.distance or row_id in (
+                query.excluded_row_id,
+                query.smaller_excluded_row_id,
+            ):
                 continue
             if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
                 query.distance, query.row_id = distance, row_id

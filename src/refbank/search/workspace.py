@@ -35,6 +35,7 @@ QUERY = StructType(
     distance=float64,  # to the nearest row found so far, or the caller's upper bound
     row_id=int64,
     excluded_row_id=int64,
+    smaller_excluded_row_id=int64,
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
     home_column=int32,  # a cell that only the home round searches, or -1

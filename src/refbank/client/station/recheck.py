@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from refbank.client.station.database import Database
 from refbank.client.station.reference_set import ReferenceSet, Segment
 from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
-from refbank.client.station.witnesses import NOVEL_DISTANCE
+from refbank.client.station.witnesses import NOVEL_DISTANCE, compute_fallback_distances
+from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import Manifest
 from refbank.vectors import VectorIds, Vectors
 
@@ -55,17 +56,25 @@ def invalidate_covers(
 def _find_nearest_rows(
     bank: RemoteBank, patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
-    """Return the coverage fields of `patches`. Only a possible witness gets a second row."""
+    """Return the coverage fields of `patches`. Only a possible witness gets further rows."""
     first = bank.score_patches(patches)
-    second_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+    fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
     is_near = first.distances < NOVEL_DISTANCE * threshold
     if is_near.any():
         second = bank.score_patches(patches[is_near], first.version, first.vector_ids[is_near])
-        second_distances[is_near], second_ids[is_near] = second.distances, second.vector_ids
+        excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
+        try:
+            third = bank.score_patches(patches[is_near], first.version, excluded_ids)
+        except InvalidInputError:  # A node of release 0.1.0 excludes only one row.
+            third = second
+        second_ids[is_near] = second.vector_ids
+        fallback_distances[is_near] = compute_fallback_distances(
+            second.distances, third.distances, threshold
+        )
     return {
         "distance": first.distances,
         "vector_id": first.vector_ids,
-        "second_distance": second_distances,
+        "fallback_distance": fallback_distances,
         "second_vector_id": second_ids,
         "is_novel": ~is_near & (threshold > 0),
     }

@@ -20,7 +20,7 @@ _COVERAGE_DTYPE = np.dtype(
     [
         ("distance", "<f4"),
         ("vector_id", "<i8"),
-        ("second_distance", "<f4"),
+        ("fallback_distance", "<f4"),
         ("second_vector_id", "<i8"),
         ("is_novel", "?"),
         ("state", "u1"),
@@ -42,7 +42,7 @@ class Segment:
     batch_id: int
     scored_version: int  # the distances above the filter threshold are at least this recent
     # For each patch: the `distance` to the bank row `vector_id` (infinity and -1 if no row is
-    # known), likewise for the second nearest row if the first is known, and its `state`.
+    # known), the second nearest row, `witnesses.compute_fallback_distances` and its `state`.
     coverage: NDArray[np.void]
 
     def find_withheld(self, above_distance: float = -1.0) -> NDArray[np.intp]:

@@ -132,7 +132,7 @@ class Candidates:
             if (part := parts.get(segment.array_id)) is not None:
                 coverage, rows = segment.coverage, self._row_indices[part]
                 # Another station's point may replace a kept one, however isolated it is now.
-                coverage["second_distance"][rows] = np.minimum(
+                coverage["fallback_distance"][rows] = np.minimum(
                     coverage["distance"][rows], self._distances[part] + self._threshold
                 )
                 coverage["distance"][rows], coverage["is_novel"][rows] = (

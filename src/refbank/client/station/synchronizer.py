@@ -146,7 +146,7 @@ class Synchronizer:
                             threshold,
                             len(vectors) / max(new_count, len(vectors)),
                             min(
-                                WITNESSES_PER_REQUIRED_PATCH * len(vectors),
+                                int(WITNESSES_PER_REQUIRED_PATCH * len(vectors)),
                                 max_count - len(vectors),
                             ),
                         )

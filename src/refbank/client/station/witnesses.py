@@ -1,4 +1,4 @@
-"""Witnesses: covered patches that are sent because one eviction would leave them far from the bank.
+"""Witnesses: covered patches that are sent because evictions would leave them far from the bank.
 
 The merge keeps every sent vector covered. A withheld patch whose row is evicted stays uncovered
 until its station syncs again. journal/station-filter.md has the measurements behind the constants,
@@ -10,20 +10,40 @@ from __future__ import annotations
 import heapq
 import itertools
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from refbank.client.station.reference_set import PatchState, ReferenceSet, Segment
 from refbank.vectors import Vectors
 
-WITNESSES_PER_REQUIRED_PATCH = 2
+WITNESSES_PER_REQUIRED_PATCH = 2.5
 # A patch once found beyond this distance is a witness in that sync or never, so that a defect
 # which was approved by mistake stays in one contribution.
 NOVEL_DISTANCE = 1.5
 _MAX_RISK = 1.25
+_DOUBLE_EVICTION_WEIGHT = 0.02
 _MIN_DISTANCE = 0.2  # The evicted row stays covered, so a patch this near it almost does too.
 _RISK_PER_DISTANCE = 0.6  # 1 in the worst case, when the patch and the two rows are collinear
 _SAFE_GAP = 1.1  # Only closest pairs lose a row, so the next version keeps one this isolated.
+
+
+def compute_fallback_distances(
+    second_distances: NDArray[np.floating[Any]],
+    third_distances: NDArray[np.floating[Any]],
+    threshold: float,
+) -> NDArray[np.floating[Any]]:
+    """Return the distances to the rows that would cover each patch after evictions.
+
+    A version evicts both nearest rows far less often than one, so a distant third row makes a
+    patch exposed, but less so than a distant second row.
+    """
+    limit = _MAX_RISK * threshold
+    excess = np.clip(third_distances - limit, 0, threshold)
+    discounted = np.minimum(third_distances, limit) + _DOUBLE_EVICTION_WEIGHT * excess
+    distances: NDArray[np.floating[Any]] = np.maximum(second_distances, discounted)
+    return distances
 
 
 def _list_risks(
@@ -32,10 +52,10 @@ def _list_risks(
     """Yield (distance after an eviction, array ID, batch ID, row index) above `min_risk`."""
     row_indices = segment.find_withheld(_MIN_DISTANCE * threshold)
     coverage = segment.coverage[row_indices]
-    distances, second_distances = coverage["distance"], coverage["second_distance"]
-    risks = np.minimum(second_distances, threshold + _RISK_PER_DISTANCE * distances)
+    distances, fallback_distances = coverage["distance"], coverage["fallback_distance"]
+    risks = np.minimum(fallback_distances, threshold + _RISK_PER_DISTANCE * distances)
     is_exposed = (risks > min_risk) & (distances <= threshold) & ~coverage["is_novel"]
-    is_exposed &= second_distances < distances + _SAFE_GAP * threshold
+    is_exposed &= fallback_distances < distances + _SAFE_GAP * threshold
     for risk, index in zip(
         risks[is_exposed].tolist(), row_indices[is_exposed].tolist(), strict=True
     ):

@@ -112,7 +112,8 @@ class ShardScoreApi:
         count, dimension = request.patch_count, part_type.dimension
         patch_bytes = 4 * count * dimension
         bounds_end = patch_bytes + 8 * count * request.has_bounds
-        if len(frame.body) != bounds_end + 8 * count * request.has_exclusions:
+        ids_per_patch = request.has_exclusions * (1 + (len(frame.body) > bounds_end + 8 * count))
+        if len(frame.body) != bounds_end + 8 * count * ids_per_patch:
             raise InvalidInputError(
                 f"the body has {len(frame.body)} bytes; expected {count} patches of "
                 f"dimension={dimension}"
@@ -131,7 +132,9 @@ class ShardScoreApi:
             request.query,
             convert_to_rows(patches, name="patches", allow_empty=True),
             bounds,
-            np.ndarray(count, "<i8", frame.body, bounds_end) if request.has_exclusions else None,
+            np.ndarray((count, ids_per_patch), "<i8", frame.body, bounds_end)
+            if ids_per_patch
+            else None,
         )
         reply = ShardReply(
             version=result.version,

@@ -26,6 +26,7 @@ from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex
+from refbank.search.components import COMPONENT_SAMPLE_ROWS
 from refbank.search.training import train_partition
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
@@ -44,7 +45,7 @@ def train_router(vectors: Vectors, shard_count: int, thread_count: int) -> Route
     """
     centers = None
     if shard_count > 1 and len(vectors):
-        centers = train_partition(vectors, np.inf, thread_count)[0].centers[:, : vectors.shape[1]]
+        centers = train_partition(vectors, np.inf, thread_count)[0].get_sites()
     return Router.train(vectors, shard_count, thread_count, centers)
 
 
@@ -71,9 +72,16 @@ class LayoutWriter:
             )
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
-    def index_shard(self, row_ids: VectorIds) -> ShardLayout:
-        vectors = self._read_vectors(row_ids)
-        index = ExactIndex.build(vectors, row_ids=row_ids, thread_count=self._thread_count)
+    def _sample_rows(self, row_ids: VectorIds, limit: int) -> Vectors:
+        return self._read_vectors(np.sort(np.random.default_rng(0).permutation(row_ids)[:limit]))
+
+    def index_shard(self, row_ids: VectorIds, bank_row_ids: VectorIds) -> ShardLayout:
+        index = ExactIndex.build(
+            self._read_vectors(row_ids),
+            row_ids=row_ids,
+            thread_count=self._thread_count,
+            query_sample=self._sample_rows(bank_row_ids, COMPONENT_SAMPLE_ROWS),
+        )
         layout = write_base(self._blobs, index)
         if self._shard_cache is not None:
             self._shard_cache[layout.base] = LoadedShard(layout, index)
@@ -94,12 +102,11 @@ class LayoutWriter:
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
         sample_size = _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256)
-        sample_ids = np.random.default_rng(0).permutation(row_ids)[:sample_size]
         router = train_router(
-            self._read_vectors(np.sort(sample_ids)), self._part_type.shard_count, self._thread_count
+            self._sample_rows(row_ids, sample_size), self._part_type.shard_count, self._thread_count
         )
         shard_ids = self._split_rows(router, row_ids)
-        shards = tuple(map(self.index_shard, shard_ids))
+        shards = tuple(self.index_shard(ids, row_ids) for ids in shard_ids)
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)
 
     def update_layout(
@@ -168,7 +175,8 @@ class LayoutWriter:
         for shard, layout in enumerate(base.shards):
             if compacts and needs_new_base(counted[shard]):
                 kept_ids = subtract_ids(base_shard_ids[shard], removed[shard])
-                shards.append(self.index_shard(np.sort(np.append(kept_ids, added[shard]))))
+                shard_ids = np.sort(np.append(kept_ids, added[shard]))
+                shards.append(self.index_shard(shard_ids, row_ids))
             else:
                 shards.append(self._append_delta(layout, added[shard], removed[shard]))
         return BankLayout(base.router, base.router_row_count, change_count, tuple(shards))
@@ -183,13 +191,14 @@ def prepare_compaction(
     writer = LayoutWriter(
         store.blobs, part_type, functools.partial(read_vectors, store), thread_count
     )
+    row_ids = read_row_ids(store, source)
     if needs_new_router(source):
-        layout = writer.create_layout(read_row_ids(store, source))
+        layout = writer.create_layout(row_ids)
         router, shards = layout.router, dict(enumerate(layout.shards))
     else:
         router = None
         shards = {
-            shard: writer.index_shard(read_shard_ids(store.blobs, shard_layout))
+            shard: writer.index_shard(read_shard_ids(store.blobs, shard_layout), row_ids)
             for shard, shard_layout in enumerate(source.shards)
             if needs_new_base(shard_layout)
         }

@@ -44,6 +44,7 @@ from refbank.search.projection import (
     quantize_values,
 )
 from refbank.search.refinement import update_bound
+from refbank.search.separators import bound_cells
 from refbank.search.simd import (
     compare_at_most,
     find_first_bit,
@@ -199,11 +200,14 @@ def _score_cells(
         scores = workspace.center_scores + first * column_count
         for part_index in range(search.part_count):
             center_codes = search.parts[part_index].center_codes
-            score_centers(center_codes, patches, indices, count, buffers, scores, column_count)
+            if search.parts[part_index].has_separators:
+                bound_cells(search, search.parts[part_index], indices, count, scores)
+            else:
+                score_centers(center_codes, patches, indices, count, buffers, scores, column_count)
+                for index in range(count):
+                    query = workspace.queries[indices[index]]
+                    query.center_error = max(query.center_error, buffers.rows[index].error)
             scores = scores + center_codes.block_count * LEAF_ROWS
-            for index in range(count):
-                query = workspace.queries[indices[index]]
-                query.center_error = max(query.center_error, buffers.rows[index].error)
         for index in range(count):
             scores = workspace.center_scores + (first + index) * column_count
             column = find_minimum_index(scores, column_count)

@@ -5,22 +5,20 @@ from __future__ import annotations
 import numpy as np
 
 from refbank.search.centers import CenterCodes
+from refbank.search.kmeans import label_connected_clusters, run_kmeans
 from refbank.search.partition import Indices
 from refbank.search.statistics import (
     PROBE_COUNT,
     Matrix,
-    compute_mean,
     compute_squared_norms,
     get_quantile,
-    group_rows,
     normalize_offsets,
+    sample_rows,
 )
 from refbank.vectors import Vectors
 
 MIN_ROWS_PER_CLUSTER = 256
 SAMPLE_ROWS_PER_CLUSTER = 48
-SEEDING_ROUND_COUNT = 12
-LLOYD_ITERATION_COUNT = 3
 
 # Two clusters share a cell if their centers are within this multiple of the smaller median radius.
 LINK_RATIO = 1.6
@@ -44,7 +42,9 @@ def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple
     A ball that spans several components must be visited by many queries. Such clusters, and the
     strays that would widen a ball, all go to one remainder cell.
     """
-    centers, samples = _run_kmeans(vectors, thread_count)
+    cluster_count = min(len(vectors) // MIN_ROWS_PER_CLUSTER, int(2 * len(vectors) ** 0.5))
+    sample = sample_rows(vectors, np.arange(len(vectors)), cluster_count * SAMPLE_ROWS_PER_CLUSTER)
+    centers, samples = run_kmeans(sample, cluster_count, 1, thread_count)
     radii = np.full(len(centers), np.nan)
     for index, rows in enumerate(samples):
         if len(rows) >= MIN_RADIUS_SAMPLE_ROWS:
@@ -77,30 +77,6 @@ def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple
     return labels, (1 + clusters) * (has_planes & is_largest[clusters] & ~is_remainder)
 
 
-def _run_kmeans(vectors: Vectors, thread_count: int) -> tuple[Vectors, list[Vectors]]:
-    """Return the centers and the rows of the clusters of a sample.
-
-    The centers are seeded in rounds by squared distance, so that rare components get one too.
-    """
-    row_count = len(vectors)
-    cluster_count = min(row_count // MIN_ROWS_PER_CLUSTER, int(2 * row_count**0.5))
-    rng = np.random.default_rng(0)
-    sample_count = cluster_count * SAMPLE_ROWS_PER_CLUSTER
-    sample = vectors[np.sort(rng.choice(row_count, sample_count, replace=False))]
-    weights, seeds = np.full(sample_count, np.inf), []
-    for batch in np.array_split(np.arange(cluster_count), min(cluster_count, SEEDING_ROUND_COUNT)):
-        keys = rng.exponential(size=sample_count) / np.clip(weights, 1e-60, 1e60)
-        seeds.append(sample[np.argpartition(keys, len(batch))[: len(batch)]])
-        _, scores = CenterCodes.encode(seeds[-1]).find_nearest(sample, thread_count)
-        weights = np.minimum(weights, scores)
-    centers = np.concatenate(seeds)
-    for _ in range(LLOYD_ITERATION_COUNT):
-        labels, _ = CenterCodes.encode(centers).find_nearest(sample, thread_count)
-        clusters = [sample[rows] for rows in group_rows(labels)[1]]
-        centers = np.array([compute_mean(rows) for rows in clusters])
-    return centers, clusters
-
-
 def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:
     """Return each cluster's connected component in the graph of overlapping clusters.
 
@@ -113,13 +89,7 @@ def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:
     neighbors = np.where(np.isnan(radii), np.inf, distances[small]).argmin(axis=1)
     is_near = distances[small, neighbors] <= np.square(2 * LINK_RATIO * radii[neighbors])
     links[small, neighbors] = links[neighbors, small] = is_near
-    components = np.full(len(radii), -1)
-    for cluster in range(len(radii)):
-        frontier = np.array([cluster] if components[cluster] < 0 else [], np.int64)
-        while len(frontier):
-            components[frontier] = cluster
-            frontier = np.flatnonzero(links[frontier].any(axis=0) & (components < 0))
-    return components
+    return label_connected_clusters(links)
 
 
 def _estimate_plane_survival(centers: Vectors, samples: list[Vectors]) -> float:

@@ -37,18 +37,25 @@ class ExactIndex:
         row_ids: ArrayLike | None = None,
         thread_count: int = 1,
         expected_query_count: float = np.inf,
+        query_sample: ArrayLike | None = None,
     ) -> ExactIndex:
         """Index a copy of `vectors`. `row_ids` are unique and nonnegative; default: 0, 1, ...
 
         With `expected_query_count`, the build skips the steps that so few queries do not repay.
+        `query_sample` holds typical patches if they differ from `vectors`, as for one shard of a
+        bank. Both affect only speed.
         """
         rows = convert_to_rows(vectors, allow_empty=True)
         if row_ids is None:
             ids = np.arange(len(rows))
         else:
             ids = _convert_new_ids(row_ids, len(rows), "row_ids")
-        parts = [Part.build(rows, ids, thread_count, expected_query_count)] if len(rows) else []
-        if parts and expected_query_count == np.inf:
+        if len(rows) == 0:
+            return cls(rows.shape[1], [])
+        if query_sample is not None:
+            query_sample = convert_to_rows(query_sample, rows.shape[1], name="query_sample")
+        parts = [Part.build(rows, ids, thread_count, expected_query_count, query_sample)]
+        if expected_query_count == np.inf:
             prepare_homes(get_scope(parts))
         return cls(rows.shape[1], parts)
 

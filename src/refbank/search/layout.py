@@ -111,6 +111,13 @@ PLANES = StructType(
     table=CPointer(int16),  # [anchor][support, slope][group], rounded up
     scales=CPointer(float32),  # [anchor][support, slope]
 )
+SEPARATORS = StructType(
+    "Separators",
+    center_codes=CENTER_CODES,  # one site per component
+    component_cells=CPointer(int64),  # 0 for a component without a cell of its own
+    normals=CPointer(uint8),  # [component][cell / 64][width / 4][64][4]
+    scales=CPointer(float32),  # [component][cell]; shortens a normal to a length of at most 1
+)
 PART = StructType(
     "Part",
     partition=PARTITION,
@@ -120,6 +127,9 @@ PART = StructType(
     segments=SEGMENT,
     plane_cell=int64,  # the cell that has `planes` in the first segment, or -1
     planes=PLANES,
+    has_separators=int64,  # If so, they replace the balls, and `radii` is zero.
+    separators=SEPARATORS,
+    supports=CPointer(float32),  # [component][cell]; covers every segment
 )
 HOMES = StructType(
     "Homes",

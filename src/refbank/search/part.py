@@ -11,10 +11,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search.centers import CenterCodes
-from refbank.search.layout import CELL, CHUNK, LEAF, LEAF_ROWS, PLANES, RESIDUAL, SEGMENT
+from refbank.search.layout import (
+    CELL,
+    CHUNK,
+    LEAF,
+    LEAF_ROWS,
+    PLANES,
+    RESIDUAL,
+    SEGMENT,
+    SEPARATORS,
+)
 from refbank.search.partition import Partition
 from refbank.search.planes import Planes
 from refbank.search.segment import Segment, encode_segment
+from refbank.search.separators import Separators
 from refbank.search.structs import Struct, allocate_aligned
 from refbank.search.training import train_partition
 from refbank.vectors import VectorIds, Vectors
@@ -40,10 +50,17 @@ class Part:
 
     @classmethod
     def build(
-        cls, vectors: Vectors, row_ids: VectorIds, thread_count: int, query_count: float = np.inf
+        cls,
+        vectors: Vectors,
+        row_ids: VectorIds,
+        thread_count: int,
+        query_count: float = np.inf,
+        query_sample: Vectors | None = None,
     ) -> Part:
         """Train a partition on at least one row, and encode the rows."""
-        partition, labels, clusters = train_partition(vectors, query_count, thread_count)
+        partition, labels, clusters = train_partition(
+            vectors, query_count, thread_count, query_sample
+        )
         segment = encode_segment(partition, vectors, row_ids, labels, clusters, thread_count)
         if not clusters.any():
             return cls(partition, (segment,), None)
@@ -61,6 +78,10 @@ class Part:
                     values[name] = load(CenterCodes, prefix + "center_")
                 elif name == "dimension":
                     values[name] = arrays["vectors"].shape[1]
+                elif name in ("separators", "supports") and "supports" not in arrays:
+                    values[name] = None
+                elif name == "separators":
+                    values[name] = load(Separators, "separator_")
                 else:
                     array = np.asarray(arrays[prefix + name])
                     values[name] = array.view(_RECORD_DTYPES.get(name, array.dtype))
@@ -76,6 +97,8 @@ class Part:
         owners.append(("center_", self.partition.center_codes))
         if self.planes:
             owners += [("plane_", self.planes), ("plane_center_", self.planes.center_codes)]
+        if separators := self.partition.separators:
+            owners += [("separator_", separators), ("separator_center_", separators.center_codes)]
         arrays = {}
         for prefix, owner in owners:
             for name in (field.name for field in fields(owner)):
@@ -87,7 +110,9 @@ class Part:
 
     @property
     def plane_column_count(self) -> int:
-        return self.planes.table.shape[2] if self.planes else 0
+        """The padded number of the centers among which a query chooses its hyperplanes."""
+        owner = self.planes or self.partition.separators
+        return owner.center_codes.block_count * LEAF_ROWS if owner else 0
 
     @property
     def live_count(self) -> int:
@@ -100,10 +125,12 @@ class Part:
     @cached_property
     def record(self) -> dict[str, Any]:
         """The fields of `layout.PART`."""
-        center_codes = self.partition.center_codes
+        center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
-        row_radii = np.max([segment.radii for segment in self.segments], axis=0)
-        radii[: len(row_radii)] = row_radii + center_codes.errors
+        if not separators:
+            row_radii = np.max([segment.radii for segment in self.segments], axis=0)
+            radii[: len(row_radii)] = row_radii + center_codes.errors
+        supports = [segment.supports for segment in self.segments if segment.supports is not None]
         return {
             "partition": self.partition.struct,
             "center_codes": center_codes.struct,
@@ -112,6 +139,9 @@ class Part:
             "segments": Struct(SEGMENT, [segment.get_fields() for segment in self.segments]),
             "plane_cell": self.planes.cell[0] if self.planes else -1,
             "planes": self.planes.struct if self.planes else Struct(PLANES, []),
+            "has_separators": separators is not None,
+            "separators": separators.struct if separators else Struct(SEPARATORS, []),
+            "supports": np.max(supports, axis=0) if supports else np.empty(0, np.float32),
         }
 
     def add_rows(

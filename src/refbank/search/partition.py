@@ -33,6 +33,7 @@ from refbank.search.projection import (
     allocate_projection,
     project_rows,
 )
+from refbank.search.separators import Separators
 from refbank.search.simd import load_vector, prefetch_bytes, store_vector
 from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct, view_struct
 from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
@@ -46,6 +47,8 @@ NORM_COLUMN = PANEL_AXES + 1
 MEASUREMENT_COUNT = PANEL_AXES + 2
 # An added row whose residual or norm exceeds its cell's typical one by this factor has drifted.
 DRIFT_RATIO = 2.5
+# The same for the residual in a component's cell, where one foreign row raises every support.
+COMPONENT_DRIFT_RATIO = 1.5
 
 MEASURE_TASK = StructType(
     "MeasureTask",
@@ -77,6 +80,7 @@ class Partition:
     centers: NDArray[np.float32]
     bases: NDArray[np.int16]
     center_codes: CenterCodes
+    separators: Separators | None = None
 
     @classmethod
     def encode(cls, models: Sequence[CellModel]) -> Partition:
@@ -154,19 +158,31 @@ class Partition:
         run_in_ranges(process_range, len(labels), MIN_THREAD_ROWS, thread_count)
         return measurements
 
+    def get_sites(self) -> Vectors:
+        """Return the points whose Voronoi regions `assign_rows` follows."""
+        sites = self.centers
+        if self.separators:
+            codes = self.separators.center_codes
+            sites = (codes.origin + codes.decode_offsets()).astype(np.float32)
+        return sites[:, : self.dimension]
+
     def assign_rows(self, vectors: Vectors, thread_count: int) -> tuple[Indices, NDArray[np.bool_]]:
         """Return a cell for each new row, and whether the row resembles that cell's rows.
 
-        The cell is the nearest one, or else cell 0, which is the widest.
+        The cell is that of the nearest site, or else cell 0, which is the widest.
         """
-        labels, _ = self.center_codes.find_nearest(vectors, thread_count)
+        labels, _ = (self.separators or self).center_codes.find_nearest(vectors, thread_count)
+        residual_limits = DRIFT_RATIO * self.cells["typical_residual"]
+        if self.separators:
+            labels = self.separators.component_cells[labels]
+            residual_limits[1:] *= COMPONENT_DRIFT_RATIO / DRIFT_RATIO
         fits, pending = np.empty(len(labels), np.bool_), sort_labels(labels)
         for _ in range(2):
             measurements = self.measure_rows(vectors, pending, labels[pending], thread_count)
             cells = self.cells[labels[pending]]
             is_near = measurements[:, NORM_COLUMN] <= DRIFT_RATIO * cells["typical_radius"]
             residuals = measurements[:, RESIDUAL_COLUMN]
-            fits[pending] = is_near & (residuals <= DRIFT_RATIO * cells["typical_residual"])
+            fits[pending] = is_near & (residuals <= residual_limits[labels[pending]])
             pending = np.flatnonzero(~fits)
             labels[pending] = 0
         return labels, fits

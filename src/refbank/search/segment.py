@@ -25,13 +25,18 @@ from refbank.search.layout import (
 from refbank.search.ordering import order_rows
 from refbank.search.partition import Indices, Partition
 from refbank.search.structs import allocate_aligned, create_struct
-from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
+from refbank.search.threads import (
+    MIN_THREAD_ROWS,
+    limit_blas_threads,
+    map_in_threads,
+    run_in_ranges,
+)
 from refbank.vectors import VectorIds, Vectors
 
 
 @dataclass(frozen=True)
 class Segment:
-    """The arrays of `layout.SEGMENT`, each cell's radius, and the positions in row id order."""
+    """The arrays of `layout.SEGMENT`, the cells' extents, and the positions in row id order."""
 
     chunks: NDArray[Any]
     leaves: NDArray[Any]
@@ -45,6 +50,7 @@ class Segment:
     row_ids: VectorIds
     radii: NDArray[np.float32]
     id_order: NDArray[np.int32]
+    supports: NDArray[np.float32] | None = None  # if the partition has separators
 
     @cached_property
     def live_count(self) -> int:
@@ -178,7 +184,17 @@ def encode_segment(
 
     run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)
     _arrange_boxes(segment, leaf_boxes, first_leaves)
-    return segment
+    if not (separators := partition.separators):
+        return segment
+    supports = np.full(separators.scales.shape, -np.inf, np.float32)
+
+    def measure_cell(cell: int) -> None:
+        rows = segment.vectors[chunks["row_start"][cell] :][: row_counts[cell]]
+        supports[:, cell] = separators.measure_supports(cell, rows)
+
+    with limit_blas_threads():
+        map_in_threads(measure_cell, np.flatnonzero(row_counts).tolist(), thread_count)
+    return replace(segment, supports=supports)
 
 
 def _arrange_boxes(

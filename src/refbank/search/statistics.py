@@ -23,6 +23,13 @@ def group_rows(labels: Indices) -> tuple[Indices, list[Indices]]:
     return (np.cumsum(sizes > 0) - 1)[labels], row_groups
 
 
+def sample_rows(vectors: Vectors, row_indices: Indices, limit: int) -> Vectors:
+    """Return at most `limit` random rows of `vectors[row_indices]`."""
+    if len(row_indices) > limit:
+        row_indices = np.random.default_rng(0).choice(row_indices, limit, replace=False)
+    return vectors[row_indices]
+
+
 def compute_mean(rows: Vectors) -> Vectors:
     mean: Vectors = rows[0] + (rows - rows[0]).mean(axis=0)
     return mean

@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
+
 import numpy as np
 
-from refbank.search.clustering import REMAINDER_LABEL, find_cells
-from refbank.search.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
+from refbank.search.centers import CenterCodes
+from refbank.search.clustering import MIN_PLANE_QUERIES, MIN_PLANE_ROWS, REMAINDER_LABEL, find_cells
+from refbank.search.components import COMPONENT_SAMPLE_ROWS, find_components
+from refbank.search.layout import HEAD_AXES, LEAF_ROWS, PANEL_AXES, compute_width, count_blocks
 from refbank.search.partition import CellModel, Indices, Partition
+from refbank.search.separators import Separators
 from refbank.search.statistics import (
     PROBE_COUNT,
     TYPICAL_QUANTILE,
@@ -16,6 +21,7 @@ from refbank.search.statistics import (
     get_quantile,
     group_rows,
     normalize_offsets,
+    sample_rows,
 )
 from refbank.search.threads import limit_blas_threads, map_in_threads
 from refbank.vectors import Vectors
@@ -37,6 +43,14 @@ IDENTITY_COST_FACTOR = 3
 MAX_FULL_RANK_FRACTION = 0.5
 MIN_ROWS_PER_FULL_AXIS = 64
 
+MIN_COMPONENT_ROWS = 128
+COMPONENT_BASIS_ROWS = 2048
+MAX_COMPONENT_RANK = 64
+MAX_PANEL_RESIDUAL_RATIO = 0.8  # A further panel must shrink the squared residual to this share.
+NORMAL_RIDGE = 0.008  # Normals avoid the axes with a variance above this, in squared radii.
+MAX_SEPARATORS_PER_ROW = 0.25  # Keeps the index within the memory budget.
+MAX_STRAY_FRACTION = 0.1
+
 # Build costs, in units of comparing one query with one row in full.
 CLUSTERING_COST_PER_ROW = 6000
 BASIS_COST = 4e6
@@ -44,7 +58,7 @@ BASIS_COST_PER_ROW = 3000
 
 
 def train_partition(
-    vectors: Vectors, query_count: float, thread_count: int
+    vectors: Vectors, query_count: float, thread_count: int, query_sample: Vectors | None = None
 ) -> tuple[Partition, Indices, Indices]:
     """Return a partition of at least one row for `query_count` queries, and two labels per row.
 
@@ -55,6 +69,10 @@ def train_partition(
     if row_count < MIN_TRAINED_ROWS or dimension <= PANEL_AXES:
         query_count = 0
     with limit_blas_threads():
+        if query_count > MIN_PLANE_QUERIES and row_count >= MIN_PLANE_ROWS:
+            queries = vectors if query_sample is None else query_sample
+            if result := _train_components(vectors, queries, thread_count):
+                return *result, clusters
         if query_count > CLUSTERING_COST_PER_ROW:
             labels, clusters = find_cells(vectors, query_count, thread_count)
         is_remainder = labels == REMAINDER_LABEL
@@ -79,10 +97,63 @@ def train_partition(
         )
 
 
-def _sample_rows(vectors: Vectors, row_indices: Indices, limit: int) -> Vectors:
-    if len(row_indices) > limit:
-        row_indices = np.random.default_rng(0).choice(row_indices, limit, replace=False)
-    return vectors[row_indices]
+def _train_components(
+    vectors: Vectors, queries: Vectors, thread_count: int
+) -> tuple[Partition, Indices] | None:
+    """Return a partition with separators and the rows' cells, unless it would not pay.
+
+    Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows.
+    """
+    sample = sample_rows(queries, np.arange(len(queries)), COMPONENT_SAMPLE_ROWS)
+    if not (components := find_components(sample, thread_count)):
+        return None
+    sites = CenterCodes.encode(components.sites)
+    labels, _ = sites.find_nearest(vectors, thread_count)
+    has_cell = np.bincount(labels, minlength=len(components.sites)) >= MIN_COMPONENT_ROWS
+    cell_count = 1 + np.count_nonzero(has_cell)
+    column_count = count_blocks(cell_count, LEAF_ROWS) * LEAF_ROWS
+    if len(has_cell) * column_count > MAX_SEPARATORS_PER_ROW * len(vectors):
+        return None
+
+    def fit_cell(rows: Indices) -> tuple[CellModel, Matrix]:
+        return _fit_component(sample_rows(vectors, rows, COMPONENT_BASIS_ROWS))
+
+    cells = [rows for rows in group_rows(labels)[1] if has_cell[labels[rows[0]]]]
+    fits = map_in_threads(fit_cell, [np.arange(len(vectors)), *cells], min(thread_count, 4))
+    differences = (components.means.astype(np.float64) - model.center for model, _ in fits)
+    normals = (
+        difference - difference @ axes @ axes.T
+        for difference, (_, axes) in zip(differences, fits, strict=True)
+    )
+    separators = Separators.encode(sites, np.cumsum(has_cell) * has_cell, cell_count, normals)
+    partition = replace(Partition.encode([model for model, _ in fits]), separators=separators)
+    labels, _ = partition.assign_rows(vectors, thread_count)
+    return (partition, labels) if np.mean(labels == 0) < MAX_STRAY_FRACTION else None
+
+
+def _fit_component(rows: Vectors) -> tuple[CellModel, Matrix]:
+    """Return a cell, and its axes scaled by how much the normals of its separators avoid them.
+
+    Most queries that are projected into the cell belong to other components, so the rank ends
+    where a further panel of axes gains little.
+    """
+    center = compute_mean(rows)
+    offsets, unit = normalize_offsets(rows, center)
+    rank_limit = min(MAX_COMPONENT_RANK, rows.shape[1] // 2 & -PANEL_AXES)
+    axes = _find_principal_axes(offsets, rank_limit + 8)
+    squares, norms = np.square(offsets @ axes), compute_squared_norms(offsets)
+    rank, residual = 0, np.inf
+    while rank < rank_limit:
+        next_residuals = norms - squares[:, : rank + PANEL_AXES].sum(axis=1)
+        next_residual = max(get_quantile(next_residuals, TYPICAL_QUANTILE), 1e-3)
+        # Rows outside the sample have larger residuals than those that the axes were fitted to.
+        next_residual /= (1 - (rank + PANEL_AXES) / len(rows)) ** 2
+        if next_residual > MAX_PANEL_RESIDUAL_RATIO * residual:
+            break
+        rank, residual = rank + PANEL_AXES, next_residual
+    basis, variances = np.linalg.qr(axes[:, :rank].astype(np.float64))[0], squares[:, :rank].mean(0)
+    model = CellModel(center, basis, unit, np.sqrt(residual) * unit)
+    return model, basis * np.sqrt(variances / (variances + NORMAL_RIDGE))
 
 
 def _find_principal_axes(offsets: Matrix, rank: int) -> Matrix:
@@ -116,7 +187,7 @@ def _fit_cell(
     ranks = np.arange(PANEL_AXES, rank_limit + 1, PANEL_AXES, dtype=np.int64)
     has_basis = len(ranks) and query_count > BASIS_COST / row_count + BASIS_COST_PER_ROW
     sample_count = max(1024, min(row_count // 16, 32768)) if has_basis else 64
-    rows = _sample_rows(vectors, row_indices, sample_count)
+    rows = sample_rows(vectors, row_indices, sample_count)
     center = compute_mean(rows)
     offsets, unit = normalize_offsets(rows, center)
     if not has_basis:

@@ -29,7 +29,7 @@ def multiply_blocks(argument):
         for start in range(0, task.size, BLOCK_BYTES):
             block = task.matrix + start
             products = multiply_tile(
-                block, 64, RANK // 4, queries, (zero, zero, zero, zero), block + BLOCK_BYTES, 64
+                block, 64, RANK, queries, (zero, zero, zero, zero), block + BLOCK_BYTES, 1024
             )
             for index in range(4):
                 total += convert_to_float(products[index])

@@ -9,17 +9,14 @@ from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
-    LEAF_VECTOR_BYTES,
     PANEL_AXES,
     get_leaf_block,
-    get_stage_axes,
-    get_stage_offset,
 )
 from refbank.search.projection import INFINITY, ZERO
 from refbank.search.refinement import (
     verify_candidates,
 )
-from refbank.search.scan import compute_scores, scan_stage, scan_visits
+from refbank.search.scan import scan_visits, score_leaf
 from refbank.search.simd import (
     Vector,
     compare_at_most,
@@ -30,7 +27,7 @@ from refbank.search.simd import (
     mask_with_infinity,
     prefetch_bytes,
     reduce_minimum,
-    select_by_bit,
+    select_by_mask,
     select_maximum,
     select_minimum,
 )
@@ -99,7 +96,7 @@ def _queue_leaves(
         lane, visitors = find_first_bit(leaves), workspace.visitors + visitor_count
         leaves &= leaves - 1
         visit[index].leaf, visit[index].start = lane, visitor_count
-        visitor_count += select_by_bit(visitors, group_slots, leaf_masks, lane, slot_count)
+        visitor_count += select_by_mask(visitors, group_slots, leaf_masks, 1 << lane, slot_count)
         visit[index].end = visitor_count
     return visit_count, visitor_count
 
@@ -155,8 +152,8 @@ def scan_chunk(
             lane = find_first_bit(groups)
             groups &= groups - 1
             group, visit = block_index * BOX_LANES + lane, workspace.visits[visit_count]
-            count = select_by_bit(
-                group_slots, workspace.slot_numbers, group_masks, lane, slot_count
+            count = select_by_mask(
+                group_slots, workspace.slot_numbers, group_masks, 1 << lane, slot_count
             )
             if not has_planes:
                 upcoming = leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE
@@ -232,24 +229,8 @@ def seed_slots(
             leaf_index = chunk.leaf_start + visitors[position]
             block = get_leaf_block(segment, chunk, cell, visitors[position])
             upcoming = get_leaf_block(segment, chunk, cell, visitors[min(position + 1, total - 1)])
-            prefetch_bytes(upcoming, 2 * LEAF_VECTOR_BYTES)
             leaf, live_mask = segment.leaves[leaf_index], segment.live_masks[leaf_index]
-            visitor = workspace.slot_numbers + slot_index
-            for stage in range(cell.stage_count):
-                axes = get_stage_axes(cell, stage)
-                offset = get_stage_offset(stage + 1, axes[0])
-                scan_stage(
-                    workspace,
-                    leaf,
-                    block,
-                    visitor,
-                    int64(1),
-                    upcoming + offset,
-                    int64(64),
-                    stage,
-                    *axes,
-                )
-            scores = compute_scores(workspace, cell, block, slot_index, workspace.scan_sums)
+            scores = score_leaf(workspace, cell, leaf, block, slot_index, upcoming)
             while live_mask:
                 scores = mask_with_infinity(scores, live_mask)
                 score = reduce_minimum(scores)
@@ -265,4 +246,4 @@ def seed_slots(
                     break
                 live_mask ^= 1 << lane
         count += candidate.score < INFINITY
-    verify_candidates(search, segment, count)
+    verify_candidates(search, segment, cell, count)

@@ -43,7 +43,7 @@ from refbank.search.projection import (
     project_rows,
     quantize_values,
 )
-from refbank.search.refinement import update_bound
+from refbank.search.refinement import update_bound, update_reach
 from refbank.search.separators import bound_cells
 from refbank.search.simd import (
     compare_at_most,
@@ -52,8 +52,9 @@ from refbank.search.simd import (
     prefetch_bytes,
     store_vector,
 )
+from refbank.search.stages import get_slot_codes
 from refbank.search.structs import Pointer, StructPointer, view_struct
-from refbank.search.workspace import BATCH_QUERIES, SEARCH
+from refbank.search.workspace import BATCH_QUERIES, SEARCH, get_slot_stage
 
 MEMBER_WORDS = BATCH_QUERIES // 64
 MIN_DEFERRED_LEAVES = 256
@@ -91,10 +92,10 @@ def _add_slot(
         first_axis, axis_count = get_stage_axes(cell, stage)
         values, record = (
             coordinates + first_axis,
-            workspace.slot_stages[stage * BATCH_QUERIES + slot_index],
+            get_slot_stage(workspace, cell, stage, slot_index),
         )
         scale = find_largest_magnitude(values, axis_count) / np.float32(QUERY_CODE_LIMIT)
-        codes = workspace.slot_codes + (first_axis * BATCH_QUERIES + slot_index * axis_count)
+        codes = get_slot_codes(record)
         code_sum, stage_square, error = quantize_values(values, axis_count, scale, codes)
         record.factor, record.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
         record.tail_factor = -2 * compute_norm_bound(
@@ -103,7 +104,7 @@ def _add_slot(
         squared_norm, squared_error = squared_norm + stage_square, squared_error + error * error
     slot.term = compute_score_term(squared_norm, row.residual_low, row.residual_high)
     slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
-    slot.reach = workspace.queries[slot.query].bound + slot.error
+    update_reach(workspace, cell, slot_index)
     slot.has_offset_codes, slot.seed_row = False, -1
     return True
 

@@ -203,7 +203,7 @@ def score_centers(
             products = multiply_tile(
                 matrix,
                 LEAF_ROWS,
-                (dimension + 3) >> 2,
+                dimension,
                 (codes, codes + width, codes + 2 * width, codes + 3 * width),
                 (tile[0].bias, tile[1].bias, tile[2].bias, tile[3].bias),
                 None,

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from llvmlite import ir
@@ -15,6 +17,7 @@ from refbank.search.simd import (
     INT16,
     INT32,
     INT64,
+    PREFETCH_UNIT_BYTES,
     VectorType,
     emit_broadcast,
     emit_call,
@@ -25,6 +28,7 @@ from refbank.search.simd import (
 
 # AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
 QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
+STEP_BYTES = 16
 _REGISTER_LANES = {"avx512_vnni": 16, "avx2": 8, "portable": 4}[INSTRUCTION_SET]
 # Registers that can hold sums while leaving enough for the operands.
 _SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET == "avx512_vnni" else 8
@@ -78,33 +82,56 @@ def _emit_concatenation(builder: Any, vectors: list[Any]) -> Any:
     return vectors[0]
 
 
+@contextmanager
+def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
+    """Emit a loop of at least one iteration, and yield the first byte of its step."""
+    entry, body, end = builder.block, builder.append_basic_block(), builder.append_basic_block()
+    builder.branch(body)
+    builder.position_at_end(body)
+    start = builder.phi(INT64)
+    start.add_incoming(INT64(0), entry)
+    yield start
+    next_start = builder.add(start, INT64(STEP_BYTES))
+    start.add_incoming(next_start, builder.block)
+    builder.cbranch(builder.icmp_signed("<", next_start, byte_count), body, end)
+    builder.position_at_end(end)
+
+
+def _emit_prefetch_step(builder: Any, cursor: Any, byte_count: Any) -> None:
+    """Prefetch `byte_count` bytes at the pointer in `cursor`, and advance it."""
+    start = builder.bitcast(builder.load(cursor), INT8.as_pointer())
+    emit_prefetch(builder, start, byte_count, PREFETCH_UNIT_BYTES)
+    builder.store(builder.bitcast(builder.gep(start, [byte_count]), cursor.type.pointee), cursor)
+
+
 @intrinsic(prefer_literal=True)
 def multiply_tile(
     typing_context: Any,
     matrix: Any,
     lane_count: Any,
-    step_count: Any,
+    byte_count: Any,
     queries: Any,
     biases: Any,
     prefetch_start: Any,
-    prefetch_stride: Any,
+    prefetch_step: Any,
 ) -> Any:
     """Return one int32 vector per query: its bias plus its dot product with each matrix lane.
 
-    `matrix` has shape (step_count, lane_count, 4 bytes) and holds uint8 or int16 elements;
+    `matrix` has shape (byte_count / 4, lane_count, 4 bytes) and holds uint8 or int16 elements;
     `queries` is a tuple of pointers to int8 or int16 elements; `biases` is a tuple of int32.
-    For each cache line of `matrix` that is read, one address is prefetched, starting at
-    `prefetch_start` and advancing by `prefetch_stride` bytes, unless that is 0.
+    The positive `byte_count` is rounded up to whole steps of `STEP_BYTES`. Each step prefetches
+    the next `prefetch_step` bytes from `prefetch_start`, a multiple of `PREFETCH_UNIT_BYTES`.
     """
     lanes, bits = lane_count.literal_value, matrix.dtype.bitwidth
     register_count = lanes // _REGISTER_LANES
     result_type = types.UniTuple(VectorType(types.int32, lanes), len(queries))
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        def emit_address(pointer: Any, index: Any, stride: Any, offset: int = 0) -> Any:
-            distance = builder.add(builder.mul(index, stride), INT64(offset))
+        def emit_address(pointer: Any, index: Any, stride: int, offset: int) -> Any:
+            distance = builder.add(builder.mul(index, INT64(stride)), INT64(offset))
             return builder.gep(builder.bitcast(pointer, INT8.as_pointer()), [distance])
 
+        prefetch_cursor = cgutils.alloca_once_value(builder, values[5])
         query_pointers = cgutils.unpack_tuple(builder, values[3])
         sums = [
             [
@@ -116,25 +143,24 @@ def multiply_tile(
         # Each pass over the matrix computes as many sums as fit in registers.
         pass_width = min(register_count, max(1, _SUM_REGISTER_COUNT // len(queries)))
         for first in range(0, register_count, pass_width):
-            with cgutils.for_range(builder, values[2]) as step:
+            with _emit_steps(builder, values[2]) as start:
                 if first == 0 and prefetch_start != types.none:
-                    with builder.if_then(cgutils.is_not_null(builder, values[6])):
-                        first_line = builder.mul(step.index, INT64(lanes // 16))
-                        for line in range(lanes // 16):
-                            index = builder.add(first_line, INT64(line))
-                            emit_prefetch(builder, emit_address(values[5], index, values[6]))
-                columns = {}
-                for column in range(first, first + pass_width):
-                    offset = 4 * _REGISTER_LANES * column
-                    address = emit_address(values[0], step.index, INT64(4 * lanes), offset)
-                    columns[column] = emit_load(builder, address, _REGISTER)
-                for pointer, query_sums in zip(query_pointers, sums, strict=True):
-                    word = emit_load(builder, emit_address(pointer, step.index, INT64(4)), INT32)
-                    words = emit_broadcast(builder, word, _REGISTER_LANES)
-                    for column, elements in columns.items():
-                        total = builder.load(query_sums[column])
-                        total = _emit_multiply_add(builder, total, elements, words, bits)
-                        builder.store(total, query_sums[column])
+                    _emit_prefetch_step(builder, prefetch_cursor, values[6])
+                for word_start in range(0, STEP_BYTES, 4):
+                    columns = {}
+                    for column in range(first, first + pass_width):
+                        offset = word_start * lanes + 4 * _REGISTER_LANES * column
+                        address = emit_address(values[0], start, lanes, offset)
+                        columns[column] = emit_load(builder, address, _REGISTER)
+                    for pointer, query_sums in zip(query_pointers, sums, strict=True):
+                        word = emit_load(
+                            builder, emit_address(pointer, start, 1, word_start), INT32
+                        )
+                        words = emit_broadcast(builder, word, _REGISTER_LANES)
+                        for column, elements in columns.items():
+                            total = builder.load(query_sums[column])
+                            total = _emit_multiply_add(builder, total, elements, words, bits)
+                            builder.store(total, query_sums[column])
         vectors = [_emit_concatenation(builder, list(map(builder.load, row))) for row in sums]
         return context.make_tuple(builder, result_type, vectors)
 

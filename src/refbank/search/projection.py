@@ -11,7 +11,7 @@ from numba.types import CPointer
 
 from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import PANEL_AXES, WORD_SCALE
-from refbank.search.products import multiply_tile
+from refbank.search.products import STEP_BYTES, multiply_tile
 from refbank.search.simd import (
     apply_hadamard,
     clear_signs,
@@ -60,7 +60,7 @@ PROJECTION = StructType(
     offsets=CPointer(float32),
     words=CPointer(int16),
     coordinates=CPointer(float32),
-    upcoming_basis_start=int64,  # prefetched during the multiplication
+    upcoming_basis_start=int64,  # prefetched during the next multiplication, or -1
 )
 
 
@@ -72,7 +72,7 @@ def allocate_projection(width: int) -> Struct:
         offsets=allocate_aligned(TILE_ROWS * width, np.float32),
         words=allocate_aligned(TILE_ROWS * width, np.int16),
         coordinates=allocate_aligned(TILE_ROWS * width, np.float32),
-        upcoming_basis_start=0,
+        upcoming_basis_start=-1,
     )
 
 
@@ -192,10 +192,12 @@ def project_rows(
     )
     zero, upcoming_basis = int32(0), partition.bases + projection.upcoming_basis_start
     biases = (zero, zero, zero, zero, zero, zero, zero, zero)
+    step = PANEL_AXES * STEP_BYTES if projection.upcoming_basis_start >= 0 else 0
+    projection.upcoming_basis_start = -1
     for axis in range(0, cell.rank, PANEL_AXES):
         panel = partition.bases + (cell.basis_start + axis * width)
-        step_count, target = (dimension + 1) >> 1, upcoming_basis + axis * width
-        products = multiply_tile(panel, PANEL_AXES, step_count, tile, biases, target, 64)
+        target = upcoming_basis + axis * width
+        products = multiply_tile(panel, PANEL_AXES, 2 * dimension, tile, biases, target, step)
         for index in range(TILE_ROWS):
             factor = projection.rows[index].norm * np.float32(1 / (WORD_SCALE * WORD_SCALE))
             values = convert_to_float(products[index]) * factor

@@ -18,6 +18,7 @@ from refbank.search.projection import (
 )
 from refbank.search.simd import find_first_bit, prefetch_bytes
 from refbank.search.structs import Pointer, StructPointer, cast_pointer
+from refbank.search.workspace import get_slot_stage
 
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
@@ -34,13 +35,25 @@ def update_bound(search: StructPointer, query: StructPointer) -> None:
 
 
 @compile_inline
+def update_reach(workspace: StructPointer, cell: StructPointer, slot_index: int) -> None:
+    """Derive the slot's reach from its query's bound, and copy what a scan needs to its stages."""
+    slot = workspace.slots[slot_index]
+    slot.reach = workspace.queries[slot.query].bound + slot.error
+    for stage in range(cell.stage_count):
+        record = get_slot_stage(workspace, cell, stage, slot_index)
+        record.reach, record.term = slot.reach, slot.term
+
+
+@compile_inline
 def _is_within_reach(candidate: StructPointer, slot: StructPointer) -> bool:
     reach = slot.reach + candidate.error
     return bool(candidate.score <= reach * reach)
 
 
 @compile_function
-def verify_candidates(search: StructPointer, segment: StructPointer, count: int) -> None:
+def verify_candidates(
+    search: StructPointer, segment: StructPointer, cell: StructPointer, count: int
+) -> None:
     """Compute the distance of each candidate that is still within reach when its turn comes.
 
     Each slot's most promising candidate goes first, because it usually eliminates the others.
@@ -85,7 +98,7 @@ def verify_candidates(search: StructPointer, segment: StructPointer, count: int)
             if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
                 query.distance, query.row_id = distance, row_id
                 update_bound(search, query)
-                slot.reach = query.bound + slot.error
+                update_reach(workspace, cell, int64(candidate.slot))
 
 
 @compile_inline
@@ -174,4 +187,4 @@ def refine_candidates(
                 survivor_count += 1
         count = survivor_count
     if count:
-        verify_candidates(search, segment, count)
+        verify_candidates(search, segment, partition.cells[cell_index], count)

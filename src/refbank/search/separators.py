@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from refbank.search.centers import CenterCodes, find_minimum_index, score_centers
 from refbank.search.compiler import compile_function
 from refbank.search.layout import CODE_OFFSET, LEAF_ROWS, ROW_CODE_LIMIT, SEPARATORS, count_blocks
-from refbank.search.products import multiply_tile
+from refbank.search.products import STEP_BYTES, multiply_tile
 from refbank.search.projection import ABSOLUTE_MARGIN, RELATIVE_MARGIN, ROUND_DOWN, ROUND_UP, ZERO
 from refbank.search.simd import convert_to_float, load_vector, select_maximum, store_vector
 from refbank.search.structs import Pointer, Struct, StructPointer, allocate_aligned, create_struct
@@ -102,11 +102,11 @@ def bound_cells(
         error = row.error * ROUND_UP + RELATIVE_MARGIN * np.sqrt(row.term)
         for block_index in range(block_count):
             first = (component * block_count + block_index) * LEAF_ROWS
-            normals, step_count = separators.normals + first * sites.width, sites.width >> 2
+            normals = separators.normals + first * sites.width
             upcoming = normals + LEAF_ROWS * sites.width
-            prefetch_stride = 64 if block_index + 1 < block_count else 0
+            prefetch_step = LEAF_ROWS * STEP_BYTES if block_index + 1 < block_count else 0
             (products,) = multiply_tile(
-                normals, LEAF_ROWS, step_count, (codes,), (row.bias,), upcoming, prefetch_stride
+                normals, LEAF_ROWS, sites.dimension, (codes,), (row.bias,), upcoming, prefetch_step
             )
             heights = convert_to_float(products) * load_vector(separators.scales + first, LEAF_ROWS)
             supports = load_vector(part.supports + first, LEAF_ROWS)

@@ -18,6 +18,7 @@ from numba.extending import intrinsic, models, register_model, type_callable
 
 Vector = Any  # Annotation of a value that exists only in compiled code.
 INT1, INT8, INT16, INT32, INT64 = (ir.IntType(bits) for bits in (1, 8, 16, 32, 64))
+PREFETCH_UNIT_BYTES = 256
 
 
 class VectorType(types.Type):  # type: ignore[misc]
@@ -58,10 +59,13 @@ def emit_load(builder: Any, pointer: Any, value_type: Any) -> Any:
     return builder.load(builder.bitcast(pointer, value_type.as_pointer()), align=1)
 
 
-def emit_prefetch(builder: Any, pointer: Any) -> None:
-    """Prefetch one cache line for reading. An invalid address is ignored."""
-    address = builder.bitcast(pointer, INT8.as_pointer())
-    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), address, INT32(0), INT32(3), INT32(1))
+def emit_prefetch(builder: Any, pointer: Any, byte_count: Any, unit_bytes: int) -> None:
+    """Prefetch `byte_count` bytes, rounded up to whole units. An invalid address is ignored."""
+    start, options = builder.bitcast(pointer, INT8.as_pointer()), (INT32(0), INT32(3), INT32(1))
+    with cgutils.for_range_slice(builder, INT64(0), byte_count, INT64(unit_bytes)) as (offset, _):
+        for line_start in range(0, unit_bytes, 64):
+            address = builder.gep(start, [builder.add(offset, INT64(line_start))])
+            emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
 
 
 def _create_generator(emit: Callable[..., Any]) -> Any:
@@ -263,18 +267,19 @@ def apply_hadamard(typing_context: Any, vector: Any) -> Any:
 
 
 @intrinsic
-def select_by_bit(
-    typing_context: Any, target: Any, values: Any, masks: Any, bit: Any, count: Any
+def select_by_mask(
+    typing_context: Any, target: Any, values: Any, masks: Any, mask: Any, count: Any
 ) -> Any:
-    """Copy to `target` each int32 `values[i]`, i < count, for which `masks[i]` has `bit` set.
+    """Copy to `target` each int32 `values[i]`, i < count, for which `masks[i] & mask` != 0.
 
-    Return how many were copied. All three arrays need 16 elements of padding.
+    Return how many were copied. All three arrays need 16 elements of padding, and `target` may be
+    `values`.
     """
 
     def emit(builder: Any, result_type: Any, *arguments: Any) -> Any:
-        output, source, mask_source, bit_index, length = arguments
+        output, source, mask_source, tested_bits, length = arguments
         vector_type, total = ir.VectorType(INT32, 16), cgutils.alloca_once_value(builder, INT64(0))
-        bits = emit_broadcast(builder, builder.shl(INT32(1), bit_index), 16)
+        bits = emit_broadcast(builder, tested_bits, 16)
         with cgutils.for_range_slice(builder, INT32(0), length, INT32(16)) as (start, _):
             loaded, tested = (
                 emit_load(builder, builder.gep(pointer, [start]), vector_type)
@@ -310,13 +315,35 @@ def count_bits(typing_context: Any, mask: Any) -> Any:
     )
 
 
+def _define_prefetch(unit_bytes: int) -> Any:
+    def prefetch_units(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
+        return types.void(pointer, types.int64), _create_generator(
+            lambda builder, _, address, count: emit_prefetch(builder, address, count, unit_bytes)
+        )
+
+    return intrinsic(prefetch_units)
+
+
+prefetch_bytes = _define_prefetch(64)
+prefetch_units = _define_prefetch(PREFETCH_UNIT_BYTES)
+
+
 @intrinsic
-def prefetch_bytes(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
-    """Prefetch one cache line for every 64 of `byte_count` bytes at `pointer`."""
+def map_tuple(typing_context: Any, function: Any, *arguments: Any) -> Any:
+    """Return `tuple(map(function, *arguments))`, repeating each argument that is no plain tuple."""
+    is_tuple = [type(type_) is types.UniTuple for type_ in arguments]
+    item_types = [type_.dtype if is_tuple[i] else type_ for i, type_ in enumerate(arguments)]
+    call = typing_context.resolve_function_type(function, tuple(item_types), {})
+    result_type = types.UniTuple(call.return_type, len(arguments[0]))
 
-    def emit(builder: Any, result_type: Any, address: Any, count: Any) -> None:
-        start = builder.bitcast(address, INT8.as_pointer())
-        with cgutils.for_range_slice(builder, INT64(0), count, INT64(64)) as (offset, _):
-            emit_prefetch(builder, builder.gep(start, [offset]))
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        results = []
+        for index in range(result_type.count):
+            items = [
+                builder.extract_value(values[1], [i, index] if is_tuple[i] else i)
+                for i in range(len(arguments))
+            ]
+            results.append(context.get_function(function, call)(builder, items))
+        return context.make_tuple(builder, result_type, results)
 
-    return types.void(pointer, types.int64), _create_generator(emit)
+    return result_type(function, types.StarArgTuple.from_types(arguments)), generate_code

@@ -186,8 +186,9 @@ def view_struct(typing_context: Any, array: Any, struct_type: Any) -> Any:
 
 @intrinsic
 def cast_pointer(typing_context: Any, pointer: Any, dtype: Any) -> Any:
-    """Return `pointer` as a pointer to elements of `dtype`."""
-    result_type = types.CPointer(dtype.instance_type)
+    """Return `pointer` as a pointer to elements of `dtype`, which may be a `StructType`."""
+    target = dtype.instance_type
+    result_type = target if isinstance(target, StructType) else types.CPointer(target)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         return builder.bitcast(values[0], context.get_value_type(result_type))

@@ -10,6 +10,7 @@ from numba import float32, float64, int8, int32, int64
 from numba.types import CPointer
 
 from refbank.search.centers import CENTER_BATCH_ROWS, CENTER_BUFFERS, allocate_center_buffers
+from refbank.search.compiler import compile_inline
 from refbank.search.layout import (
     BOX_LANES,
     HOMES,
@@ -18,17 +19,24 @@ from refbank.search.layout import (
     PANEL_AXES,
     PART,
     SKETCH_AXES,
+    get_stage_axes,
 )
 from refbank.search.projection import PROJECTION, allocate_projection
-from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct
+from refbank.search.structs import (
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    cast_pointer,
+    create_struct,
+)
 
 BATCH_QUERIES = 1024
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
 VISITOR_THRESHOLD = 16 * BATCH_QUERIES
 CANDIDATE_THRESHOLD = 128
-SCAN_VISITORS = 64  # A leaf is scanned for this many slots at a time.
-_CANDIDATE_CAPACITY = max(CANDIDATE_THRESHOLD + SCAN_VISITORS * LEAF_ROWS, BATCH_QUERIES) + 16
+_CANDIDATE_CAPACITY = CANDIDATE_THRESHOLD + BATCH_QUERIES * LEAF_ROWS
 
 QUERY = StructType(
     "Query",
@@ -58,10 +66,14 @@ SLOT = StructType(
     query=int32,
     seed_row=int32,  # already verified in the current segment, or -1
     best_candidate=int32,
+    padding=int32,
     has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
-# What turns a stage's integer products and tail norms into terms of a squared distance.
-SLOT_STAGE = StructType("SlotStage", factor=float32, bias=int32, tail_factor=float32, padding=int32)
+# All that one stage of a scan reads of a slot. The int8 codes of the stage's axes follow it.
+SLOT_STAGE = StructType(
+    "SlotStage", factor=float32, bias=int32, tail_factor=float32, reach=float32, term=float32
+)
+SLOT_STAGE_BYTES = 32
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
 CANDIDATE = StructType("Candidate", slot=int32, row=int32, score=float32, error=float32)
@@ -89,8 +101,7 @@ WORKSPACE = StructType(
     projection=PROJECTION,
     slots=SLOT,
     slot_points=CPointer(float32),
-    slot_stages=SLOT_STAGE,  # [stage][slot]
-    slot_codes=CPointer(int8),  # [stage][slot][axis]
+    slot_stages=CPointer(int8),  # [stage][slot]
     slot_offsets=CPointer(int8),
     sketches=CPointer(float32),
     open_queries=CPointer(int64),  # those that their home cell did not settle
@@ -104,6 +115,7 @@ WORKSPACE = StructType(
     visitors=CPointer(int32),
     scan_sums=CPointer(float32),
     candidates=CANDIDATE,
+    survivors=CPointer(int32),
     pending=CPointer(int32),
 )
 # What one entry into the cascade works on.
@@ -125,6 +137,17 @@ SEARCH = StructType(
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
 
 
+@compile_inline
+def get_slot_stage(
+    workspace: StructPointer, cell: StructPointer, stage: int, slot_index: int
+) -> StructPointer:
+    """Return the `SLOT_STAGE` of a slot that was projected into `cell`."""
+    first_axis, axis_count = get_stage_axes(cell, stage)
+    start = BATCH_QUERIES * (SLOT_STAGE_BYTES * stage + first_axis)
+    start += slot_index * (SLOT_STAGE_BYTES + axis_count)
+    return cast_pointer(workspace.slot_stages + start, SLOT_STAGE)
+
+
 def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
     return create_struct(
         WORKSPACE,
@@ -139,8 +162,9 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         projection=allocate_projection(width),
         slots=SLOT.allocate(BATCH_QUERIES),
         slot_points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
-        slot_stages=SLOT_STAGE.allocate(MAX_STAGE_COUNT * BATCH_QUERIES),
-        slot_codes=allocate_aligned(BATCH_QUERIES * width, np.int8),
+        slot_stages=allocate_aligned(
+            BATCH_QUERIES * (MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width), np.int8
+        ),
         slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
         open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
@@ -152,8 +176,9 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         leaf_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         visits=VISIT.allocate(VISIT_THRESHOLD + BOX_LANES),
         visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 16, np.int32),
-        scan_sums=allocate_aligned((SCAN_VISITORS + 1) * LEAF_ROWS, np.float32),
+        scan_sums=allocate_aligned(BATCH_QUERIES * LEAF_ROWS, np.float32),
         candidates=CANDIDATE.allocate(_CANDIDATE_CAPACITY),
+        survivors=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         pending=allocate_aligned(_CANDIDATE_CAPACITY, np.int32),
     )
 

@@ -24,7 +24,10 @@ sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 
 @pytest.mark.parametrize("instruction_set", OLDER_PATHS[INSTRUCTION_SET])
 def test_path_is_exact(instruction_set):
-    paths = [Path(__file__).with_name(name) for name in ("test_exactness.py", "test_index.py")]
+    paths = [
+        Path(__file__).with_name(name)
+        for name in ("test_exactness.py", "test_index.py", "test_separators.py")
+    ]
     result = subprocess.run(
         [sys.executable, "-c", RUN_TESTS, instruction_set, *paths],
         env=os.environ | TARGETS[instruction_set],

@@ -23,6 +23,7 @@ from refbank.search.workspace import get_slot_stage
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
 PREFETCHED_ROWS = 4
+PREFETCHED_RESIDUALS = 48
 
 
 @compile_inline
@@ -104,8 +105,7 @@ def verify_candidates(
 @compile_inline
 def append_candidates(
     workspace: StructPointer,
-    partition: StructPointer,
-    segment: StructPointer,
+    cell: StructPointer,
     leaf: StructPointer,
     block: Pointer,
     slot_index: int,
@@ -114,10 +114,7 @@ def append_candidates(
     count: int,
 ) -> int:
     """Append the leaf's rows in `mask` to `count` candidates, and return the new count."""
-    candidates, chunk = workspace.candidates, segment.chunks[leaf.cell]
-    half_width, has_residuals = partition.width >> 1, partition.cells[leaf.cell].has_residuals
-    residuals = segment.residuals[chunk.residual_start - chunk.row_start]
-    nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
+    candidates, has_residuals = workspace.candidates, cell.has_residuals
     term, row_terms = workspace.slots[slot_index].term, cast_pointer(block, np.float32)
     row_start = leaf.row_start
     while mask:
@@ -128,8 +125,6 @@ def append_candidates(
         candidate.slot, candidate.row = slot_index, row
         if has_residuals:
             candidate.score = term + (sums[lane] - row_terms[lane])
-            prefetch_bytes(nibbles + row * half_width, 128)
-            prefetch_bytes(residuals[row], 1)
         else:
             candidate.score, candidate.error = term + sums[lane], leaf.error
     return count
@@ -167,7 +162,13 @@ def refine_candidates(
         nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
         workspace.counters.refinements += count
         survivor_count, slot_offsets = int64(0), workspace.slot_offsets
-        for index in range(count):
+        for index in range(-PREFETCHED_RESIDUALS, count):
+            if index + PREFETCHED_RESIDUALS < count:
+                row = candidates[index + PREFETCHED_RESIDUALS].row
+                prefetch_bytes(nibbles + row * half_width, 128)
+                prefetch_bytes(residuals[row], 1)
+            if index < 0:
+                continue
             slot_index, row = candidates[index].slot, candidates[index].row
             slot, residual = slots[slot_index], residuals[row]
             if not slot.has_offset_codes:

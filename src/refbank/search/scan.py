@@ -123,7 +123,7 @@ def scan_visits(
             rows = _select_rows(workspace, cell, leaf, block, slot_index, sums)
             rows &= segment.live_masks[leaf_index]
             candidate_count = append_candidates(
-                workspace, partition, segment, leaf, block, slot_index, sums, rows, candidate_count
+                workspace, cell, leaf, block, slot_index, sums, rows, candidate_count
             )
         if candidate_count >= CANDIDATE_THRESHOLD:
             refine_candidates(search, partition, segment, cell_index, candidate_count)

@@ -59,11 +59,15 @@ class Separators:
             scales[:, cell] = ROUND_DOWN / np.maximum(np.linalg.norm(codes, axis=1), 1)
         return cls(sites, component_cells, normals, scales)
 
+    def decode_normals(self, cell: int) -> Vectors:
+        """Return the normal of `cell` for each component; none is longer than 1."""
+        (block, lane), dimension = divmod(cell, LEAF_ROWS), self.center_codes.dimension
+        codes = self.normals[:, block, :, lane].reshape(len(self.scales), -1)[:, :dimension]
+        return (codes.astype(np.float32) - CODE_OFFSET) * self.scales[:, cell, None]
+
     def measure_supports(self, cell: int, rows: Vectors) -> NDArray[np.float32]:
         """Return for each component an upper bound on the heights of the `rows` of `cell`."""
-        (block, lane), dimension = divmod(cell, LEAF_ROWS), rows.shape[1]
-        codes = self.normals[:, block, :, lane].reshape(len(self.scales), -1)[:, :dimension]
-        normals = (codes.astype(np.float32) - CODE_OFFSET) * self.scales[:, cell, None]
+        normals, dimension = self.decode_normals(cell), rows.shape[1]
         supports = np.full(len(normals), -np.inf, np.float32)
         for start in range(0, len(rows), HEIGHT_BATCH_ROWS):
             offsets = rows[start : start + HEIGHT_BATCH_ROWS] - self.center_codes.origin[:dimension]

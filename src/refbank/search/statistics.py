@@ -52,3 +52,16 @@ def normalize_offsets(rows: Vectors, center: Vectors) -> tuple[Matrix, float]:
     unit = max(get_quantile(norms, TYPICAL_QUANTILE), 1e-18)
     offsets /= np.maximum(norms / 4, unit)[:, None]
     return offsets, unit
+
+
+def find_principal_axes(offsets: Matrix, rank: int) -> Matrix:
+    """Return `rank` nearly orthonormal principal axes as columns, by subspace iteration."""
+    axes = np.random.default_rng(0).standard_normal((offsets.shape[1], rank), np.float32)
+    for _ in range(2):
+        # The shift keeps the columns independent if the offsets span fewer dimensions.
+        product = (offsets.T @ (offsets @ axes) + 1e-4 * len(offsets) * axes).astype(np.float64)
+        factor = np.linalg.cholesky(product.T @ product)
+        axes = (product @ np.linalg.inv(factor).T).astype(np.float32)
+    coordinates = offsets @ axes
+    principal_axes: Matrix = axes @ np.linalg.eigh(coordinates.T @ coordinates)[1][:, ::-1]
+    return principal_axes

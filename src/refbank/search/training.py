@@ -2,22 +2,19 @@
 
 from __future__ import annotations
 
-from dataclasses import replace
-
 import numpy as np
 
-from refbank.search.centers import CenterCodes
-from refbank.search.clustering import MIN_PLANE_QUERIES, MIN_PLANE_ROWS, REMAINDER_LABEL, find_cells
-from refbank.search.components import COMPONENT_SAMPLE_ROWS, find_components
-from refbank.search.layout import HEAD_AXES, LEAF_ROWS, PANEL_AXES, compute_width, count_blocks
+from refbank.search.clustering import MIN_PLANE_QUERIES, REMAINDER_LABEL, find_cells
+from refbank.search.component_cells import train_components
+from refbank.search.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
 from refbank.search.partition import CellModel, Indices, Partition
-from refbank.search.separators import Separators
 from refbank.search.statistics import (
     PROBE_COUNT,
     TYPICAL_QUANTILE,
     Matrix,
     compute_mean,
     compute_squared_norms,
+    find_principal_axes,
     get_quantile,
     group_rows,
     normalize_offsets,
@@ -43,14 +40,6 @@ IDENTITY_COST_FACTOR = 3
 MAX_FULL_RANK_FRACTION = 0.5
 MIN_ROWS_PER_FULL_AXIS = 64
 
-MIN_COMPONENT_ROWS = 128
-COMPONENT_BASIS_ROWS = 2048
-MAX_COMPONENT_RANK = 64
-MAX_PANEL_RESIDUAL_RATIO = 0.8  # A further panel must shrink the squared residual to this share.
-NORMAL_RIDGE = 0.008  # Normals avoid the axes with a variance above this, in squared radii.
-MAX_SEPARATORS_PER_ROW = 0.25  # Keeps the index within the memory budget.
-MAX_STRAY_FRACTION = 0.1
-
 # Build costs, in units of comparing one query with one row in full.
 CLUSTERING_COST_PER_ROW = 6000
 BASIS_COST = 4e6
@@ -69,9 +58,9 @@ def train_partition(
     if row_count < MIN_TRAINED_ROWS or dimension <= PANEL_AXES:
         query_count = 0
     with limit_blas_threads():
-        if query_count > MIN_PLANE_QUERIES and row_count >= MIN_PLANE_ROWS:
+        if query_count > MIN_PLANE_QUERIES:
             queries = vectors if query_sample is None else query_sample
-            if result := _train_components(vectors, queries, thread_count):
+            if result := train_components(vectors, queries, thread_count):
                 return *result, clusters
         if query_count > CLUSTERING_COST_PER_ROW:
             labels, clusters = find_cells(vectors, query_count, thread_count)
@@ -95,78 +84,6 @@ def train_partition(
             np.argsort(order)[labels],
             clusters,
         )
-
-
-def _train_components(
-    vectors: Vectors, queries: Vectors, thread_count: int
-) -> tuple[Partition, Indices] | None:
-    """Return a partition with separators and the rows' cells, unless it would not pay.
-
-    Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows.
-    """
-    sample = sample_rows(queries, np.arange(len(queries)), COMPONENT_SAMPLE_ROWS)
-    if not (components := find_components(sample, thread_count)):
-        return None
-    sites = CenterCodes.encode(components.sites)
-    labels, _ = sites.find_nearest(vectors, thread_count)
-    has_cell = np.bincount(labels, minlength=len(components.sites)) >= MIN_COMPONENT_ROWS
-    cell_count = 1 + np.count_nonzero(has_cell)
-    column_count = count_blocks(cell_count, LEAF_ROWS) * LEAF_ROWS
-    if len(has_cell) * column_count > MAX_SEPARATORS_PER_ROW * len(vectors):
-        return None
-
-    def fit_cell(rows: Indices) -> tuple[CellModel, Matrix]:
-        return _fit_component(sample_rows(vectors, rows, COMPONENT_BASIS_ROWS))
-
-    cells = [rows for rows in group_rows(labels)[1] if has_cell[labels[rows[0]]]]
-    fits = map_in_threads(fit_cell, [np.arange(len(vectors)), *cells], min(thread_count, 4))
-    differences = (components.means.astype(np.float64) - model.center for model, _ in fits)
-    normals = (
-        difference - difference @ axes @ axes.T
-        for difference, (_, axes) in zip(differences, fits, strict=True)
-    )
-    separators = Separators.encode(sites, np.cumsum(has_cell) * has_cell, cell_count, normals)
-    partition = replace(Partition.encode([model for model, _ in fits]), separators=separators)
-    labels, _ = partition.assign_rows(vectors, thread_count)
-    return (partition, labels) if np.mean(labels == 0) < MAX_STRAY_FRACTION else None
-
-
-def _fit_component(rows: Vectors) -> tuple[CellModel, Matrix]:
-    """Return a cell, and its axes scaled by how much the normals of its separators avoid them.
-
-    Most queries that are projected into the cell belong to other components, so the rank ends
-    where a further panel of axes gains little.
-    """
-    center = compute_mean(rows)
-    offsets, unit = normalize_offsets(rows, center)
-    rank_limit = min(MAX_COMPONENT_RANK, rows.shape[1] // 2 & -PANEL_AXES)
-    axes = _find_principal_axes(offsets, rank_limit + 8)
-    squares, norms = np.square(offsets @ axes), compute_squared_norms(offsets)
-    rank, residual = 0, np.inf
-    while rank < rank_limit:
-        next_residuals = norms - squares[:, : rank + PANEL_AXES].sum(axis=1)
-        next_residual = max(get_quantile(next_residuals, TYPICAL_QUANTILE), 1e-3)
-        # Rows outside the sample have larger residuals than those that the axes were fitted to.
-        next_residual /= (1 - (rank + PANEL_AXES) / len(rows)) ** 2
-        if next_residual > MAX_PANEL_RESIDUAL_RATIO * residual:
-            break
-        rank, residual = rank + PANEL_AXES, next_residual
-    basis, variances = np.linalg.qr(axes[:, :rank].astype(np.float64))[0], squares[:, :rank].mean(0)
-    model = CellModel(center, basis, unit, np.sqrt(residual) * unit)
-    return model, basis * np.sqrt(variances / (variances + NORMAL_RIDGE))
-
-
-def _find_principal_axes(offsets: Matrix, rank: int) -> Matrix:
-    """Return `rank` nearly orthonormal principal axes as columns, by subspace iteration."""
-    axes = np.random.default_rng(0).standard_normal((offsets.shape[1], rank), np.float32)
-    for _ in range(2):
-        # The shift keeps the columns independent if the offsets span fewer dimensions.
-        product = (offsets.T @ (offsets @ axes) + 1e-4 * len(offsets) * axes).astype(np.float64)
-        factor = np.linalg.cholesky(product.T @ product)
-        axes = (product @ np.linalg.inv(factor).T).astype(np.float32)
-    coordinates = offsets @ axes
-    principal_axes: Matrix = axes @ np.linalg.eigh(coordinates.T @ coordinates)[1][:, ::-1]
-    return principal_axes
 
 
 def _fit_cell(
@@ -195,7 +112,7 @@ def _fit_cell(
 
     scan_costs = _estimate_scan_costs(ranks, rank_cost)
     for count in min(2, len(ranks)), len(ranks):
-        axes = _find_principal_axes(offsets, min(ranks[count - 1] + 8, dimension))
+        axes = find_principal_axes(offsets, min(ranks[count - 1] + 8, dimension))
         fractions = _estimate_candidate_fractions(offsets, axes, ranks[:count])
         costs = scan_costs[:count] + refinement_cost * fractions
         if costs.min() <= scan_costs[count:].min(initial=np.inf):

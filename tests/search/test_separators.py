@@ -1,0 +1,93 @@
+"""Banks of overlapping components, whose cells are selected by separators instead of balls."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from refbank.banks.layout import train_router
+from refbank.search import ExactIndex, component_cells, compute_distances, search_indexes
+from refbank.search.part import Part
+from refbank.search.workspace import collect_counters
+from refbank.testing.mixture import PROFILES, Mixture
+
+ROW_COUNT = 24_000
+PROFILE = replace(PROFILES["overlapping"], component_count=72, local_rank=12, zipf_exponent=0.3)
+
+
+@pytest.fixture(scope="module")
+def bank():
+    """Yield rows, and patches that are defective, normal, and of another part type."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(PROFILES, "small", PROFILE)
+        patch.setattr(component_cells, "MIN_SEPARATED_ROWS", 5000)
+        patch.setattr(component_cells, "MAX_SEPARATORS_PER_ROW", 4)
+        patch.setattr(component_cells, "MAX_STRAY_FRACTION", 0.5)
+        mixture = Mixture("small", 0)
+        patches = mixture.sample_image(1, 1, 10)[:40], Mixture("small", 1).sample_patches(5, 0, 0)
+        rows = [mixture.sample_patches(ROW_COUNT // 12, station, 0) for station in range(12)]
+        yield np.concatenate(rows), np.concatenate(patches)
+
+
+@pytest.mark.parametrize(("scale", "offset"), [(1, 0), (1, 1e3), (1e-10, 0), (1e15, 0)])
+def test_separators_keep_the_rows_that_touch_them(bank, scale, offset):
+    """Patches lie on the normals above the supporting rows, and have no slack in their bounds."""
+    rows = bank[0] * np.float32(scale) + np.float32(offset)
+    index = ExactIndex.build(rows)
+    part = Part.from_arrays(index.get_arrays())
+    separators, segment = part.partition.separators, part.segments[0]
+    labels, matching_count = segment.get_labels(np.arange(ROW_COUNT)), 0
+    for cell in np.unique(labels)[::4]:
+        members, normals = segment.vectors[labels == cell], separators.decode_normals(cell)
+        highest = members[((members - members[0]) @ normals.T).argmax(axis=0)]
+        patches = highest + normals * np.float32(2 * scale)
+        components, _ = separators.center_codes.find_nearest(patches, 1)
+        matching_count += np.count_nonzero(components == np.arange(len(patches)))
+        bounds = compute_distances(patches, highest)
+        others = np.setdiff1d(np.arange(ROW_COUNT), segment.row_ids[labels == cell])
+        only_cell = segment.remove_rows(segment.find_rows(others)[1])
+        cell_index = ExactIndex(rows.shape[1], [replace(part, segments=(only_cell,))])
+        assert np.all(search_indexes([cell_index], patches, upper_bounds=bounds)[0] <= bounds)
+    assert matching_count > 1000
+
+
+def test_separators_survive_storage_and_cover_added_rows(bank, search_by_brute_force):
+    rows, patches = bank
+    arrays = ExactIndex.build(rows).get_arrays()
+    assert "separator_normals" in arrays
+    rng = np.random.default_rng(0)
+    first, second = rows[rng.integers(ROW_COUNT, size=(2, 3000))]
+    added = first + rng.uniform(0, 0.5, (3000, 1)).astype(np.float32) * (second - first)
+    all_rows, row_ids = np.concatenate([rows, added])[500:], np.arange(500, ROW_COUNT + 3000)
+    index = ExactIndex.from_arrays(arrays).update(added[:2800], row_ids[-3000:-200], np.arange(500))
+    index = index.update(added[2800:], row_ids[-200:], [])
+    patches = np.concatenate([patches, (added + 0.4 * (second - first))[::50]])
+    expected = search_by_brute_force(all_rows, row_ids, patches)
+    for bounds in None, expected[0]:
+        assert_array_equal(search_indexes([index], patches, upper_bounds=bounds), expected)
+
+
+def test_reader_that_ignores_separators_is_exact(bank, search_by_brute_force):
+    """Release 0.1.0 does not know their arrays."""
+    rows, patches = bank
+    arrays = ExactIndex.build(rows).get_arrays()
+    del arrays["supports"]
+    expected = search_by_brute_force(rows, np.arange(ROW_COUNT), patches)
+    assert_array_equal(search_indexes([ExactIndex.from_arrays(arrays)], patches), expected)
+
+
+def test_query_sample_prunes_the_cells_of_other_shards(bank, search_by_brute_force):
+    rows, patches = bank
+    shards = train_router(rows, 2, 1).assign_shards(rows)
+    expected, scan_counts = search_by_brute_force(rows, np.arange(ROW_COUNT), patches), []
+    for sample in rows, None:
+        indexes = [
+            ExactIndex.build(rows[row_ids], row_ids=row_ids, query_sample=sample)
+            for row_ids in (np.flatnonzero(shards == shard) for shard in range(2))
+        ]
+        assert_array_equal(search_indexes(indexes, patches), expected)
+        collect_counters()
+        search_indexes(indexes, patches[10:40])
+        scan_counts.append(collect_counters()["leaf_scans"])
+    assert scan_counts[0] < scan_counts[1]

@@ -290,15 +290,16 @@ def test_wrong_nearest_row(cluster):
     cluster.assert_caught("P3", "not the nearest")
 
 
-def test_excluded_rows(cluster):
+@pytest.mark.parametrize("count", [1, 2])
+def test_excluded_rows(cluster, count):
     nearest = cluster.score_patches()
     vector_ids, rows = cluster.banks[nearest.version]
     matrix = compute_distance_matrix(unpack_array(nearest.patches), rows)
     cluster.replace_event(
         nearest,
-        excluded_ids=nearest.vector_ids,
-        distances=pack_array(np.sort(matrix)[:, 1]),
-        vector_ids=pack_array(vector_ids[np.argsort(matrix)[:, 1]]),
+        excluded_ids=pack_array(vector_ids[np.argsort(matrix)[:, :count]].ravel()),
+        distances=pack_array(np.sort(matrix)[:, count]),
+        vector_ids=pack_array(vector_ids[np.argsort(matrix)[:, count]]),
     )
     assert check_history(cluster.events).violations == []
     cluster.score_patches(excluded_ids=nearest.vector_ids)

@@ -136,14 +136,21 @@ class SummaryLoad:
 
     def score_part(self, rng: np.random.Generator) -> None:
         part_type = SUMMARY_PART_TYPES[rng.integers(len(SUMMARY_PART_TYPES))]
-        started_at = time.monotonic()
-        self._client.score_patches(
+        patches, started_at = self._create_patches(rng, part_type), time.monotonic()
+        result = self._client.score_patches(
             part_type.name,
-            self._create_patches(rng, part_type),
+            patches,
             top_count=3 if rng.random() < 0.15 else None,
             timeout_seconds=CALL_TIMEOUT_SECONDS,
         )
         self._report_progress(part_type.name, started_at)
+        if rng.random() < 0.05:
+            self._client.score_patches(
+                part_type.name,
+                patches,
+                excluded_vector_ids=result.vector_ids,
+                timeout_seconds=CALL_TIMEOUT_SECONDS,
+            )
 
     def score_through_one_node(self, rng: np.random.Generator) -> None:
         """Score on the newest or an older version, with a client that knows a single endpoint."""

@@ -94,7 +94,7 @@ class Score(_Event, frozen=True, kw_only=True):
     vector_ids: bytes | None = None
     requested_version: int | None = None
     top_count: int | None = None
-    excluded_ids: bytes | None = None  # for each patch, the vector ID of a row that it ignores
+    excluded_ids: bytes | None = None  # for each patch, the one or two vector IDs that it ignores
 
 
 class Refusal(_Event, frozen=True, kw_only=True):

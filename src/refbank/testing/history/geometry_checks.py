@@ -26,9 +26,10 @@ def _are_close(actual: NDArray[Any], expected: NDArray[Any]) -> NDArray[np.bool_
 
 
 def _get_excluded_ids(score: Score, patch_count: int) -> VectorIds:
+    """Return two vector IDs for each patch. They may be equal, or -1."""
     if score.excluded_ids is None:
-        return np.full(patch_count, -1)
-    return unpack_array(score.excluded_ids)
+        return np.full((patch_count, 2), -1)
+    return unpack_array(score.excluded_ids).reshape(patch_count, -1)[:, [0, -1]]
 
 
 def check_scores(scores: Sequence[Score], bank: Bank) -> Iterator[Violation]:
@@ -66,9 +67,9 @@ def _check_score(score: Score, bank: Bank, expected: NDArray[np.float64]) -> Ite
             f"{distances[wrong[0]]}, expected {expected[wrong[0]]}",
         )
     elif score.vector_ids is not None:
-        is_present &= np.isfinite(expected)  # Otherwise the patch excludes the only row.
+        is_present &= np.isfinite(expected)  # Otherwise the patch excludes all rows.
         vector_ids = unpack_array(score.vector_ids)[is_present]
-        if (vector_ids == _get_excluded_ids(score, len(patches))[is_present]).any():
+        if (vector_ids[:, None] == _get_excluded_ids(score, len(patches))[is_present]).any():
             yield Violation("P3", f"{prefix}: vector_ids names an excluded row, or none")
         if not np.isin(vector_ids, bank.vector_ids).all():
             yield Violation("P3", f"{prefix}: vector_ids names rows outside the version")

@@ -17,8 +17,8 @@ def compute_nearest_distances(
     """Return the distance from each query to its nearest row; infinity without rows.
 
     A matrix product shortlists the rows within rounding error of the minimum, and their distances
-    are then computed from coordinate differences. Query i ignores the row with the index
-    `excluded_indices[i]`, unless that is negative.
+    are then computed from coordinate differences. Query i ignores the rows with the nonnegative
+    indices in `excluded_indices[i]`.
     """
     queries, rows = queries.astype(np.float64), rows.astype(np.float64)
     nearest = np.full(len(queries), np.inf)
@@ -32,7 +32,7 @@ def compute_nearest_distances(
         estimates += row_norms
         if excluded_indices is not None:
             excluded = excluded_indices[start : start + block_size]
-            estimates[excluded >= 0, excluded[excluded >= 0]] = np.inf
+            estimates[np.nonzero(excluded >= 0)[0], excluded[excluded >= 0]] = np.inf
         margins = _CANDIDATE_MARGIN * (np.square(block).sum(axis=1) + row_norms.max())
         is_candidate = estimates <= (estimates.min(axis=1) + margins)[:, None]
         candidates = np.flatnonzero(is_candidate)

@@ -41,8 +41,7 @@ class Scorer:
         self._preparation: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
         self._first_route_lock = asyncio.Lock()
-        # Stations that start together must not refresh together.
-        self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS * random.uniform(0.7, 1.0)
+        self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
 
@@ -88,6 +87,10 @@ class Scorer:
             self._route_url = connection.health.sort_urls(connection.endpoints)[0]
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
         self._route = msgspec.json.decode(body, type=Route)
+        # A sole replica may be the next node of a rolling restart, once the other one is back.
+        seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
+        # Stations that start together must not refresh together.
+        self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
 
     async def _fetch_first_route(self) -> None:
         async with self._first_route_lock:  # Concurrent requests would each open a connection.

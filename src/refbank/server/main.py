@@ -82,8 +82,7 @@ async def _serve_requests(config: NodeConfig) -> bool:
     running = asyncio.create_task(node.run())
     stopping = asyncio.create_task(stop_requested.wait())
     await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
-    node.is_draining = True
-    node.peers.own_state_changed.notify()
+    node.start_draining()
     await asyncio.sleep(_DRAIN_SECONDS)
     await runner.cleanup()
     running.cancel()

@@ -6,11 +6,12 @@ import asyncio
 import logging
 import secrets
 
+import msgspec
 import psutil
 
 from refbank.cores import count_available_cores
 from refbank.errors import AuthenticationError, UnavailableError
-from refbank.files import AtomicFile, create_directory
+from refbank.files import AtomicFile, create_directory, write_checked_file
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Credential
 from refbank.protocol.transport import Transport
@@ -21,7 +22,7 @@ from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
-from refbank.server.concurrency import run_periodically
+from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.ledger.archives import Archives
@@ -80,6 +81,8 @@ class Node:
         )
 
         placement = Placement(self.catalog, self.peers)
+        self._last_state_path = config.data_directory / "last-state"
+        placement.restore_own_state(self._last_state_path)
         self.host = ShardHost(
             self.catalog, self.peers, placement, self.archives, merge_thread_count
         )
@@ -134,6 +137,13 @@ class Node:
             is_draining=self.is_draining,
             has_role=not self.config.member.is_spare,
         )
+
+    def start_draining(self) -> None:
+        self.is_draining = True
+        self.peers.own_state_changed.notify()
+        content = msgspec.json.encode(self.get_state())
+        saving = asyncio.to_thread(write_checked_file, self._last_state_path, content)
+        start_background_task(saving, "saving the last state")
 
     async def _compile_kernels(self) -> None:
         await asyncio.to_thread(compile_kernels)

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 
 import msgspec
 import psutil
@@ -21,6 +22,7 @@ from refbank.server.scoring.statistics import ScoringLoad
 
 _REPORT_TIMEOUT_SECONDS = 2.0
 _MIN_DEMAND_CHANGE_CORES = 0.2
+_MIN_RATE_CHANGE = 5.0  # parts per second
 _MAX_REPORTS_PER_SECOND = 10.0  # bounds the gathering node's traffic in a large cluster
 _DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
 
@@ -41,11 +43,38 @@ def measure_processes() -> tuple[float, int]:
     return cpu_seconds, resident_bytes
 
 
+class _DemandFilter:
+    """Records a measure at once when it rises by `factor` and `margin`, and late when it falls."""
+
+    def __init__(self, key_prefix: str, factor: float, margin: float) -> None:
+        self._key_prefix, self._factor, self._margin = key_prefix, factor, margin
+        self._confirmed_at: dict[tuple[str, str], float] = defaultdict(time.monotonic)
+
+    def encode_changes(
+        self,
+        recorded: Mapping[str, Mapping[str, float]],
+        measured: Mapping[tuple[str, str], float],
+        now: float,
+    ) -> dict[str, bytes]:
+        """Return catalog records. Both mappings are by part type and pool."""
+        changes: dict[str, dict[str, float]] = {}
+        for name, pool in {(n, pool) for n in recorded for pool in recorded[n]} | measured.keys():
+            by_pool, value = recorded.get(name, {}), measured.get((name, pool), 0.0)
+            previous = by_pool.get(pool, 0.0)
+            if value > previous / 2 - self._margin:
+                self._confirmed_at[name, pool] = now
+            has_decayed = now - self._confirmed_at[name, pool] > _DEMAND_DECAY_SECONDS
+            if value > self._factor * previous + self._margin or has_decayed:
+                changes.setdefault(name, dict(by_pool))[pool] = round(value, 2)
+        return {self._key_prefix + name: msgspec.json.encode(v) for name, v in changes.items()}
+
+
 class Reporter:
     def __init__(self, coordinator: Coordinator, scoring: ScoringService) -> None:
         self._coordinator, self._scoring = coordinator, scoring
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
-        self._demand_confirmed_at: dict[tuple[str, str], float] = defaultdict(time.monotonic)
+        self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
+        self._rate_filter = _DemandFilter(keys.RATES, 1.1, _MIN_RATE_CHANGE)
 
     async def create_report(self, *, with_processes: bool) -> NodeReport:
         usage = await asyncio.to_thread(measure_processes) if with_processes else (0.0, 0)
@@ -122,30 +151,20 @@ class Reporter:
         )
 
     async def publish_demands(self) -> None:
-        """On one voting node: record the cores that each part type uses, if that has changed."""
+        """On one voting node: record each part type's cores and rate, if they have changed."""
         voters = rank_members(self._peers.list_admitted(self._catalog.list_voters()), "demands")
         if voters[:1] != [self._peers.member]:
             return
         pools, now = self._scoring.placement.get_pools(), time.monotonic()
-        measured: defaultdict[tuple[str, str], float] = defaultdict(float)
+        cores: defaultdict[tuple[str, str], float] = defaultdict(float)
+        rates: defaultdict[tuple[str, str], float] = defaultdict(float)
         reports = await self._gather_reports(with_processes=False)
         for member, report in reports.items():
             for name, load in report.loads.items():
-                measured[name, pools[member]] += load.core_count
-        changes: dict[str, dict[str, float]] = {}
-        recorded_keys = {
-            (n, pool) for n, by_pool in self._catalog.demands.items() for pool in by_pool
-        }
-        for name, pool in recorded_keys | measured.keys():
-            recorded, cores = self._catalog.demands.get(name, {}), measured[name, pool]
-            previous = recorded.get(pool, 0.0)
-            if cores > previous / 2 - _MIN_DEMAND_CHANGE_CORES:
-                self._demand_confirmed_at[name, pool] = now
-            has_decayed = now - self._demand_confirmed_at[name, pool] > _DEMAND_DECAY_SECONDS
-            if cores > 1.3 * previous + _MIN_DEMAND_CHANGE_CORES or has_decayed:
-                changes.setdefault(name, dict(recorded))[pool] = round(cores, 2)
-        if puts := {
-            keys.DEMANDS + n: msgspec.json.encode(v) for n, v in list(changes.items())[:64]
-        }:
-            await self._coordinator.write_catalog({}, puts)
+                cores[name, pools[member]] += load.core_count
+                rates[name, pools[member]] += load.parts_per_second
+        puts = self._core_filter.encode_changes(self._catalog.demands, cores, now)
+        puts |= self._rate_filter.encode_changes(self._catalog.rates, rates, now)
+        if puts:
+            await self._coordinator.write_catalog({}, dict(list(puts.items())[:64]))
         await asyncio.sleep(sum(member.scoring for member in reports) / _MAX_REPORTS_PER_SECOND)

@@ -70,6 +70,7 @@ class Catalog:
         self.part_types: dict[str, PartType] = {}
         self.heads: dict[str, Head] = {}
         self.demands: dict[str, dict[str, float]] = {}
+        self.rates: dict[str, dict[str, float]] = {}
         self.revoked_ids: set[str] = set()
         if (content := read_checked_file(path)) is not None:
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
@@ -123,6 +124,7 @@ class Catalog:
         self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
         self.heads = self._decode_prefix(keys.HEADS, Head)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
+        self.rates = self._decode_prefix(keys.RATES, dict[str, float])
         self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
         self.changed.notify()
 

@@ -11,6 +11,7 @@ MEMBERS = "catalog/members"
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
+RATES = "catalog/rates/"  # its parts per second at each site
 REVOCATIONS = "catalog/revocations/"
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups

@@ -5,10 +5,12 @@ from __future__ import annotations
 import itertools
 import time
 from collections.abc import Collection
+from pathlib import Path
 
 import msgspec
 
 from refbank.errors import RefbankError, UnavailableError
+from refbank.files import read_checked_file
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
@@ -40,6 +42,13 @@ class Placement:
         members = self._catalog.list_members()
         central_sites = {member.site for member in members if member.group is not None}
         return {m: CENTRAL_POOL if m.site in central_sites else m.site for m in members}
+
+    def restore_own_state(self, path: Path) -> None:
+        """Plan like the other nodes, which remember the state in which this node stopped."""
+        if (content := read_checked_file(path)) is not None:
+            stopped_at = time.monotonic() - abs(time.time() - path.stat().st_mtime)
+            state = msgspec.json.decode(content, type=NodeState)
+            self._stopped[self._peers.member] = (state, stopped_at)
 
     def _find_restarting_host(self, member: Member) -> Host | None:
         """Return `member` as it was when it recently stopped, if others serve all of its shards.
@@ -90,11 +99,15 @@ class Placement:
                 part_type,
                 row_counts.get(name, 0),
                 demands.get(name, {}).get(pool, 0.0),
+                self._catalog.rates.get(name, {}).get(pool, 0.0),
             )
             for name, part_type in sorted(self._catalog.part_types.items())
             if pool == CENTRAL_POOL or pool in part_type.settings.sites
         ]
-        inputs = (hosts, [(d.part_type, d.shard_bytes, d.core_count) for d in pool_demands])
+        inputs = (
+            hosts,
+            [(d.part_type, d.shard_bytes, d.core_count, d.parts_per_second) for d in pool_demands],
+        )
         if pool not in self._plans or self._plans[pool][0] != inputs:
             self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands)))
         return self._plans[pool][1]

@@ -13,10 +13,11 @@ from refbank.server.cluster.peers import rank_members
 Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
-# Of a node's cores, for searches. TLS and the network take about as much again, and the failure of
-# a part type's other replica doubles both.
+_EVENT_LOOP_SECONDS_PER_PART = 0.0035  # with TLS, on a virtual machine; a node has one event loop
+# Of a node's cores for searches, or of its event loop. The kernel's networking takes about as much
+# again, and the failure of a part type's other replica doubles both.
 _MAX_UTILIZATION = 0.2
-_MIN_UTILIZATION = 0.05  # a part type that takes less of a busy node is not worth another replica
+_MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, by default half of its memory.
 _MAX_OVERCOMMIT = 1.6
 # Added replicas that are not loaded yet. Each finished load can move the others.
@@ -36,6 +37,12 @@ class Demand:
     part_type: PartType
     row_count: int
     core_count: float  # in use for scoring
+    parts_per_second: float = 0.0
+
+    def compute_utilization(self, host: Host) -> float:
+        """Return how busy `host` would be as the only replica."""
+        loop_utilization = self.parts_per_second * _EVENT_LOOP_SECONDS_PER_PART
+        return max(self.core_count / host.core_count, loop_utilization)
 
     @property
     def name(self) -> str:
@@ -123,24 +130,39 @@ class _Planner:
             self._reserved_bytes[member].pop(demand.name, None)
         return True
 
-    def _get_cores_per_shard(self, demand: Demand) -> float:
-        return demand.core_count / max(sum(map(len, self.plan[demand.name].values())), 1)
+    def _count_replicas(self, demand: Demand) -> float:
+        return max(sum(map(len, self.plan[demand.name].values())), 1) / demand.part_type.shard_count
+
+    def _compute_share(self, demand: Demand, member: Member) -> float:
+        """Return how much of `member` one of the planned replicas takes."""
+        return demand.compute_utilization(self._hosts[member]) / self._count_replicas(demand)
 
     def _compute_utilizations(self) -> dict[Member, float]:
         utilizations = dict.fromkeys(self._hosts, 0.0)
         for demand in self._demands:
-            cores = self._get_cores_per_shard(demand)
             for member, shards in self.plan[demand.name].items():
-                utilizations[member] += cores * len(shards) / self._hosts[member].core_count
+                fraction = len(shards) / demand.part_type.shard_count
+                utilizations[member] += fraction * self._compute_share(demand, member)
         return utilizations
+
+    def _keep_loaded_replicas(self, demand: Demand) -> None:
+        """Without this, the loss of one node changes every later choice, and moves many banks."""
+        for member in self._rankings[demand.name]:
+            if (
+                self._hosts[member].loaded_counts.get(demand.name) == demand.part_type.shard_count
+                and self._compute_share(demand, member) > _MIN_UTILIZATION
+            ):
+                self.place_replica(demand, [member])
 
     def add_replicas_for_load(self) -> None:
         """While a node is too busy, replicate the part type that takes the most of it."""
         demands = [demand for demand in self._demands if demand.core_count]
+        for demand in demands:
+            self._keep_loaded_replicas(demand)
         utilizations = self._compute_utilizations()
-        pending_count = 0
+        pending_count, any_member = 0, min(self._hosts, key=lambda member: member.node_id)
         while demands:
-            demand = max(demands, key=self._get_cores_per_replica)
+            demand = max(demands, key=lambda demand: self._compute_share(demand, any_member))
             previous = set(self.plan[demand.name])
             if self._add_replica_if_busy(demand, utilizations, pending_count < _MAX_PENDING_COUNT):
                 pending_count += (
@@ -150,21 +172,18 @@ class _Planner:
             else:
                 demands.remove(demand)
 
-    def _get_cores_per_replica(self, demand: Demand) -> float:
-        return self._get_cores_per_shard(demand) * demand.part_type.shard_count
-
     def _add_replica_if_busy(
         self, demand: Demand, utilizations: Mapping[Member, float], may_load: bool
     ) -> bool:
-        assignment, cores = self.plan[demand.name], self._get_cores_per_replica(demand)
-        relieved = [m for m in assignment if cores / self._hosts[m].core_count > _MIN_UTILIZATION]
+        assignment = self.plan[demand.name]
+        relieved = [m for m in assignment if self._compute_share(demand, m) > _MIN_UTILIZATION]
         highest = max((utilizations[member] for member in relieved), default=0.0)
         if highest <= _MAX_UTILIZATION:
             return False
-        added_cores = 1 / (1 / cores + 1 / demand.core_count)
+        replica_count = self._count_replicas(demand) + 1
         expected = {
-            member: utilizations[member] + added_cores / self._hosts[member].core_count
-            for member in self._rankings[demand.name]
+            m: utilizations[m] + demand.compute_utilization(self._hosts[m]) / replica_count
+            for m in self._rankings[demand.name]
         }
         holders = self._holders[demand.name]
         members = sorted(

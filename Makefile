@@ -10,7 +10,7 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test benchmark lint install etcd chromium clean
+.PHONY: demo test test-alerts benchmark lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -33,6 +33,11 @@ ifdef FEATURES_DIRECTORY
 	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \
 	  --defective-file $(FEATURES_DIRECTORY)/tile_defective.npy
 endif
+
+test-alerts: export PATH := $(PATH):$(CURDIR)/.tools/prometheus/root/usr/bin
+test-alerts:
+	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
+	cd tests/monitoring && promtool test rules alert_tests.yml
 
 lint: .venv/installed-test
 	$(BIN)/ruff check

@@ -7,20 +7,27 @@ groups:
         expr: max by (part_type) (refbank_oldest_pending_seconds) > 600
         labels: {severity: warning}
         annotations:
-          summary: "A contribution to {{ $labels.part_type }} is unpublished after 10 minutes"
+          summary: "A contribution or retraction of {{ $labels.part_type }} is unpublished after 10 minutes"
 
       - alert: RefbankPublicationDeadlineMissed
         expr: max by (part_type) (refbank_oldest_pending_seconds) > 900
         labels: {severity: critical}
         annotations:
-          summary: "A contribution to {{ $labels.part_type }} has missed the 15-minute deadline"
+          summary: "A contribution or retraction of {{ $labels.part_type }} has missed the 15-minute deadline"
 
       - alert: RefbankNoQuorum
-        expr: max(refbank_quorum) == 0 or absent(refbank_quorum)
+        expr: max(refbank_quorum) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No majority of voting nodes answers; uploads and publishing wait"
+
+      - alert: RefbankClusterUnreachable
+        expr: absent(refbank_quorum)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No voting node answers a scrape: all are down, or refuse the token"
 
       - alert: RefbankStationSilent
         expr: >-
@@ -41,7 +48,7 @@ groups:
 
       - alert: RefbankUploadRefusals
         expr: >-
-          sum(rate(refbank_requests_total{path="/v1/part-types/{part_type}/contributions",
+          sum(rate(refbank_requests_total{path=~"/v1/part-types/[^/]+/(contributions|admission)",
           status=~"429|5.."}[5m])) > 0
         for: 15m
         labels: {severity: warning}
@@ -61,6 +68,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is down or still catching up"
+
+      - alert: RefbankScrapeFailing
+        expr: up{job="refbank"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scrapes of {{ $labels.instance }} fail, so its disk and certificate are unmonitored"
 
       - alert: RefbankStorageRedundancyLost
         expr: max by (group) (refbank_spare_storage_nodes) < 1

@@ -62,3 +62,19 @@ later run, with those cores free, a faster search and framed requests, gave 0.6 
 is mostly importing aiohttp, Typer and NumPy. Only the requested command's module is imported, which
 keeps Numba out of the daily commands. A second HTTP client for the command line could save part of
 the rest, but would duplicate failover and the version floor.
+
+The command later took 0.9 s, which looked like a regression. Much of it was the host: under load from
+other cores, importing NumPy alone took 0.2 s. Medians of 15 alternating runs on that busy host:
+
+| `refbank score` on a tiny bank | ms |
+| --- | --- |
+| 0.1.0 | 874 |
+| **No garbage collection during the imports, and `gc.freeze()` after them** | **632** |
+| Also hiding the system's certificates, which importing aiohttp loads twice | 547 |
+| Only importing NumPy, aiohttp and Typer with its Pydantic, likewise without collection | 488 |
+
+The freeze matters more than the pause, because the interpreter scans every module again at exit.
+Hiding the certificates was rejected: a client without `ca_certificate` needs them.
+
+One patch takes 0.05 ms to search. The rest of its 1.2 ms is the request's way through both event loops
+and the scoring thread, which a whole part pays only once.

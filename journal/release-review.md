@@ -21,10 +21,24 @@ After that, 20,000 examples each of `.npy` bodies, segments, manifests, routers 
 passed with 512 MiB of spare address space, and so did 20,000 requests to a 4-node cluster:
 `pytest tests/fuzz tests/http/test_fuzz.py --hypothesis-profile=thorough`, 15 minutes.
 
-**Not fixed:** the arrays inside a shard base are not validated. With the digest check bypassed, 200
-single-bit flips gave 16 segmentation faults, 14 exceptions and 170 completed searches. A full
-validation would cost as much as a build, since a wrong bound gives a wrong score. Every read checks
-the BLAKE3 digest first, so only a node or an administrator's restore can supply such a blob.
+### Stored search indexes
+
+A node checks a shard base only by its BLAKE3 digest. A damaged disk or transfer never passes that, and
+no request can name a base, so a malformed one needs a faulty builder, a compromised node or a forged
+backup. With the digest bypassed, 300 single-bit flips in an index of 6,000 rows gave:
+
+| Result of 1,000 searches | Flips | `refbank verify` before | Now |
+| --- | --- | --- | --- |
+| Wrong answers, with an altered row or ID | 3 | fails | fails |
+| Wrong answers, with intact rows | 15 | **passes** | fails |
+| Right answers | 219 | fails for 45 | fails for 60 |
+
+In the other 63, the searches or the checks ended in 33 segmentation faults and 30 exceptions.
+
+Checking offsets would stop the crashes but not the wrong answers. The first review assumed that
+checking bounds needs a rebuild. It needs less: search for every row with an upper bound of 0, so that
+any bound which excludes its own row prunes it. That takes 25 to 90% of a build's time on the four
+profiles at 300,000 rows, so `verify` does it, and neither a load nor a merge does.
 
 ## Mismatches with dependencies
 
@@ -75,10 +89,10 @@ The suite ran with every dependency at its lower bound. Four bounds were false.
 - The catalog and `cluster.toml` were decoded before their version was checked, so a later format
   would have given a schema error.
 - A dead-code scan found only entry points and callbacks.
-- Of 95 variants of the four TOML files (line ends, byte-order marks, pasted characters and so on),
+- Of 123 variants of the five TOML files (line ends, byte-order marks, pasted characters and so on),
   none was misread or crashed, and each rejection names the line or the field.
-- The stored-data fixture omits etcd's directory, which holds peer addresses. A test pins the bytes
-  of one etcd value.
+- The first stored-data fixture omitted etcd's directory, which holds peer addresses and a 64 MB log.
+  A second one has three members on fixed ports; their logs are mostly zeros, so it takes 61 kB.
 
 ## Following the README
 

@@ -97,7 +97,7 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
         yield _create_gauge(name, description, ["part_type"], samples)
     yield _create_gauge(
         "refbank_oldest_pending_seconds",
-        "Age of the oldest unpublished contribution; 0 if there is none.",
+        "Age of the oldest unpublished contribution or retraction; 0 if there is none.",
         ["part_type"],
         [(labels, _compute_pending_seconds(item)) for labels, item in part_types],
     )

@@ -129,7 +129,7 @@ class Reporter:
         part_types = []
         for name, part_type in sorted(self._catalog.part_types.items()):
             head = self._catalog.heads.get(name)
-            pending = None if tails is None else tails.get(name, Tail()).contributions
+            tail = None if tails is None else tails.get(name, Tail())
             loads = [report.loads[name] for report in reports.values() if name in report.loads]
             counts = Counter(shard for node in nodes for shard in node.loaded_shards.get(name, ()))
             part_types.append(
@@ -139,8 +139,8 @@ class Reporter:
                     row_count=head.row_count if head else 0,
                     coverage_radius=head.coverage_radius if head else None,
                     published_at=head.published_at if head else None,
-                    pending_count=None if pending is None else len(pending),
-                    oldest_pending_at=pending[0].receipt.acknowledged_at if pending else None,
+                    pending_count=None if tail is None else len(tail.contributions),
+                    oldest_pending_at=None if tail is None else tail.oldest_entry_at,
                     live_replica_count=min(counts[s] for s in range(part_type.shard_count)),
                     parts_per_second=sum(load.parts_per_second for load in loads),
                     latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),

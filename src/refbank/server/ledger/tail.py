@@ -39,6 +39,11 @@ class Tail:
     def row_count(self) -> int:
         return sum(contribution.receipt.row_count for contribution in self.contributions)
 
+    @property
+    def oldest_entry_at(self) -> float | None:
+        times = [entry.receipt.acknowledged_at for entry in self.contributions[:1]]
+        return min(times + [entry.retracted_at for entry in self.retractions[:1]], default=None)
+
     def list_blobs(self) -> list[str]:
         return [contribution.blob for contribution in self.contributions]
 

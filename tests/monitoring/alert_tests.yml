@@ -1,0 +1,74 @@
+# Run by `make test-alerts`. A sample is taken every minute.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: a healthy cluster fires nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="refbank"}', values: 1x20}
+      - {series: 'refbank_quorum{instance="a"}', values: 1x20}
+      - {series: 'refbank_quorum{instance="partitioned"}', values: 0x20}
+      - {series: 'refbank_oldest_pending_seconds{part_type="door"}', values: 0+30x20}
+      - {series: 'refbank_station_last_contribution_timestamp_seconds{station="active"}', values: 0x20}
+      - {series: 'refbank_station_last_contribution_timestamp_seconds{station="retired"}', values: -3000000x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/scores", status="200"}', values: 0+1000x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/scores", status="429"}', values: 0+5x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/contributions", status="429"}', values: 0+1x5 5x15}
+      - {series: 'refbank_scoring_p99_seconds{part_type="door"}', values: 0.05x17 0.5x3}
+      - {series: 'refbank_node_admitted{node="restarted"}', values: 1x17 0x3}
+      - {series: 'refbank_spare_storage_nodes{group="main"}', values: 1x20}
+      - {series: 'refbank_live_replicas{part_type="empty"}', values: 0x20}
+      - {series: 'refbank_bank_version{part_type="empty"}', values: 0x20}
+      - {series: refbank_disk_free_ratio, values: 0.2x20}
+      - {series: refbank_disk_writable, values: 1x20}
+      - {series: refbank_certificate_expiry_timestamp_seconds, values: 8000000x20}
+    promql_expr_test:
+      - expr: &firing_alerts count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: each fault fires its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="refbank"}', values: 0x20}
+      - {series: refbank_quorum, values: 0x20}
+      - {series: 'refbank_oldest_pending_seconds{part_type="door"}', values: 0+60x20}
+      - {series: 'refbank_station_last_contribution_timestamp_seconds{station="s1"}', values: -90000x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/scores", status="200"}', values: 0+1000x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/scores", status="503"}', values: 0+20x20}
+      - {series: 'refbank_requests_total{path="/v1/part-types/{part_type}/admission", status="429"}', values: 0+1x20}
+      - {series: 'refbank_scoring_p99_seconds{part_type="door"}', values: 0.2x20}
+      - {series: 'refbank_node_admitted{node="node-1"}', values: 0x20}
+      - {series: 'refbank_spare_storage_nodes{group="main"}', values: 0x20}
+      - {series: 'refbank_live_replicas{part_type="door"}', values: 1x20}
+      - {series: 'refbank_bank_version{part_type="door"}', values: 3x20}
+      - {series: refbank_disk_free_ratio, values: 0.05x20}
+      - {series: refbank_disk_writable, values: 0x20}
+      - {series: refbank_certificate_expiry_timestamp_seconds, values: 7000000x20}
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RefbankPublicationLate"}', value: 1}
+          - {labels: '{alertname="RefbankPublicationDeadlineMissed"}', value: 1}
+          - {labels: '{alertname="RefbankNoQuorum"}', value: 1}
+          - {labels: '{alertname="RefbankStationSilent"}', value: 1}
+          - {labels: '{alertname="RefbankScoringRefusals"}', value: 1}
+          - {labels: '{alertname="RefbankUploadRefusals"}', value: 1}
+          - {labels: '{alertname="RefbankScoringSlow"}', value: 1}
+          - {labels: '{alertname="RefbankNodeDown"}', value: 1}
+          - {labels: '{alertname="RefbankScrapeFailing"}', value: 1}
+          - {labels: '{alertname="RefbankStorageRedundancyLost"}', value: 1}
+          - {labels: '{alertname="RefbankScoringRedundancyLost"}', value: 1}
+          - {labels: '{alertname="RefbankDiskFilling"}', value: 1}
+          - {labels: '{alertname="RefbankDiskFailing"}', value: 1}
+          - {labels: '{alertname="RefbankCertificateExpiring"}', value: 1}
+
+  - name: a revoked scrape token is not reported as a lost quorum
+    interval: 1m
+    input_series:
+      - {series: 'up{job="refbank"}', values: 0x20}
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RefbankClusterUnreachable"}', value: 1}

@@ -61,12 +61,29 @@ replicas in their first seconds, and asked a random node for each route.
 The last two figures for 864 stations lack one of the six load machines. I expected the most from the
 second row, but the two lines of the third did more: they avoid handshakes instead of saving them.
 
-These runs precede the change that accepts connections faster and probes before a hedge, which was
-measured only on one machine and in the failure run.
+## 6. Handshakes again, at a shift change
+
+That was not enough. A new client paid two handshakes within its first part, one for the route and one
+for the replica. So the part was late, the hedge paid another, probing began and paid more, and a busy
+replica's low weight made unconnected ones look attractive. 384 stations of one part type restarted on
+8 machines, alternating the first two clients against the same nodes:
+
+| Worst p99 of 10 s; parts refused | First part 5 s after the start | First part at once |
+| --- | --- | --- |
+| 0.1.0, which connects with its first part | over 5 s, 1.9 s, 1.7 s; 845, 1, 0 | The same code path |
+| A station connects to 3 replicas when it opens | 250, 154, 241 ms; 0 | 4.6 s and worse; 34, 124, 104 |
+| Also: parts prefer connected replicas, other handshakes run in the background, a first request is hedged 0.5 s later, and route requests are shared and jittered | 167, 172 ms; 0 | 1.1 s, 2.9 s; 0, 11 |
+
+The last row also cut the p99 before the restart from 78-95 ms to 60-73 ms in the runs that I broke
+down: one part in 100 had been going to an unconnected replica. I took its remaining 170 ms for an
+effect of the restart, but those seconds are also the slowest when the stations resume 5 s earlier.
+The schedule's lines probably coincide there. That row still had a bug, which a test of hedging found:
+a client without any connection opened a second one in the background.
 
 Not done: forcing X25519 would make a handshake 9 times cheaper on these machines, whose OpenSSL
 configuration prefers P-384. That choice belongs to the administrator, and a fixed group would also
-exclude newer ones. Disabling session tickets saved only 3%.
+exclude post-quantum ones. Session tickets do not survive a station's restart, and TLS 1.3 repeats
+the key exchange anyway; disabling them saved only 3%.
 
 ## What is left
 

@@ -60,4 +60,33 @@ That was not enough. In the failure run, a node with four banks loaded rewritten
 old ones, ran down to 0.2 GB and died; two others came within 0.5 GB. The estimate counts neither
 drafts nor superseded versions. Rather than estimate those too, each load now checks the machine's
 available memory, unloads superseded versions if it is short, and otherwise fails and is retried.
-Only local tests cover this.
+On a machine where another process left 5 GB free, a node with three assigned banks loaded two shards,
+postponed the others with 2.4 GB left, and stayed up.
+
+## A faster search left a busy part type with two replicas
+
+In a rehearsal with 180 stations and 6 scoring machines, I destroyed one. 31 parts were refused, and
+the worst 10 s had a p99 of 834 ms, although the node's queue had just been made longer. The busiest
+part type had 157 parts/s and two replicas. Load counted only search time, which had fallen, but the
+survivor's limit was its single event loop, at about 165 parts/s. On machines with more cores it would
+have been worse. I had blamed the two refusals of the first failure run on the client's retries.
+
+Load is now the larger of the share of the cores and the share of the event loop. That adds more
+replicas, and exposed how unstable their choice was. I simulated the fleet on 28 nodes with three
+sets of names, and removed one node at a time until the plan converged:
+
+| Planner | Most parts/s on a survivor | Banks copied after one loss |
+| --- | --- | --- |
+| Load includes the request rate (4 shards, 10 losses each) | 81 to 88 | 5 to 50, typically 28 |
+| Also: loaded replicas that are still worth having come first (2 shards, 28 losses) | 84 to 111 | 0 to 12, typically 4 |
+| **Also: no replica for less than 8% of a node, instead of 5%** | 92 to 111 | 0 to 14, typically 3; up to 3 fewer replicas |
+
+## A rolling restart copied every bank
+
+A stopping node left the plan, so others began to download its banks, 2.5 GB each, while it needed
+5 s to return. It now stays in the plan for 30 s if others serve its shards.
+
+One bank then had a single replica for 70 s. My explanation: the plan depends on what is loaded. The
+other nodes remembered what the restarted node had held, but that node did not, so each side waited
+for the other. A node now saves its last state. Restarting 7 local nodes with tight memory copied 3 of
+18 replicas and took 62 s without that file, and copied none and took 33 s with it.

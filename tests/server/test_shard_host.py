@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from refbank.files import write_checked_file
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
@@ -26,7 +27,7 @@ class InstantReplica(BankReplica):
 
 class SimulatedCluster:
     def __init__(self, directory):
-        catalog = Catalog(directory / "catalog", MEMBERS)
+        catalog = self.catalog = Catalog(directory / "catalog", MEMBERS)
         for name in NAMES:
             part_type = catalog.part_types[name] = PartType(
                 name=name,
@@ -122,3 +123,17 @@ def test_bank_is_loaded_at_once_when_all_of_its_replicas_stop(simulated_cluster)
     holders = [m for m in MEMBERS if "p0" in simulated_cluster.list_held_names(m)]
     stop_members(simulated_cluster, holders)
     assert set(list_served_names(simulated_cluster)) == set(NAMES)
+
+
+def test_restarted_node_plans_as_if_it_still_held_its_banks(simulated_cluster, tmp_path):
+    for ready in (MEMBERS, *[MEMBERS[2:]] * 3):  # The plan now depends on what is loaded.
+        simulated_cluster.ready = ready
+        simulated_cluster.update_shards()
+    for member in simulated_cluster.ready:
+        states = {m: simulated_cluster.get_state(m) for m in MEMBERS}
+        placement = Placement(simulated_cluster.catalog, Mock(member=member, get_state=states.get))
+        expected = placement.get_own_plan()
+        write_checked_file(tmp_path / "last-state", msgspec.json.encode(states[member]))
+        states[member] = msgspec.structs.replace(states[member], loaded={})
+        placement.restore_own_state(tmp_path / "last-state")
+        assert placement.get_own_plan() == expected

@@ -52,7 +52,9 @@ class SimulatedCluster:
     def get_state(self, member):
         if member not in self.ready + self.starting + self.draining:
             return None
-        fields = {field.name: 1 for field in msgspec.structs.fields(NodeState)}
+        fields = {
+            f.name: f.type(1) for f in msgspec.structs.fields(NodeState) if f.name != "loaded"
+        }
         fields["can_score"], fields["is_starting"] = member in self.ready, member not in self.ready
         fields["is_draining"] = member in self.draining
         fields["shard_memory_bytes"] = self._memory_bytes

@@ -139,8 +139,9 @@ def test_no_bound_prunes_a_row_at_exactly_the_upper_bound(
 def test_planes_survive_storage_and_updates(search_by_brute_force, sample_subspace_mixture, rank):
     rng = np.random.default_rng(rank)
     rows = sample_subspace_mixture(rng, 20_000, 256, component_count=1, rank=rank)
-    arrays = ExactIndex.build(rows[:18_000]).get_arrays()
-    assert "plane_table" in arrays
+    rows = rows[np.argsort(rows[:, 0])]
+    arrays = ExactIndex.build(rows[:18_000], query_sample=rows[::4]).get_arrays()
+    assert len(arrays["planes_table"]) > len(arrays["group_leaves"])
     row_ids = np.arange(1000, 20_000)
     index = ExactIndex.from_arrays(arrays).update(rows[18_000:], row_ids[-2000:], np.arange(1000))
     patches = create_patches(rng, rows, 60)

@@ -198,8 +198,9 @@ def seed_slots(
             visitors[position] = -1
         if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
             continue
-        group, group_distance = slot.anchor if has_planes else 0, INFINITY
-        for block_index in range(0 if has_planes else block_count):
+        is_anchored = has_planes and slot.anchor < chunk.group_count
+        group, group_distance = slot.anchor if is_anchored else 0, INFINITY
+        for block_index in range(0 if is_anchored else block_count):
             distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
             if compare_at_most(distances, group_distance):
                 group_distance = reduce_minimum(distances)

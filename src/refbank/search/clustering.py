@@ -65,16 +65,15 @@ def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple
     if is_largest.all() and not has_planes:
         return np.zeros(len(vectors), np.int64), np.zeros(len(vectors), np.int64)
     clusters, scores = CenterCodes.encode(centers).find_nearest(vectors, thread_count)
-    if is_largest.all():
+    if has_planes:
         return np.zeros(len(vectors), np.int64), 1 + clusters
     radii[np.isnan(radii)] = np.median(radii[~np.isnan(radii)])
     is_foreign = components[:, None] != components
     is_contained = is_foreign & (distances <= np.square(LINK_RATIO * radii))
     is_wide = np.isin(components, components[is_contained.mean(axis=0) > WIDE_FRACTION])
-    is_wide &= ~(is_largest & has_planes)
     is_remainder = is_wide[clusters] | (scores > np.square(BALL_RATIO * radii)[clusters])
     labels = np.where(is_remainder, REMAINDER_LABEL, 2 + components[clusters])
-    return labels, (1 + clusters) * (has_planes & is_largest[clusters] & ~is_remainder)
+    return labels, np.zeros_like(labels)
 
 
 def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:

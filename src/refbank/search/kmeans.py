@@ -26,7 +26,7 @@ def run_kmeans(
     for batch in np.array_split(np.arange(cluster_count), min(cluster_count, SEEDING_ROUND_COUNT)):
         keys = rng.exponential(size=len(sample)) ** (1 / seeding_exponent)
         keys /= np.clip(weights, 1e-60, 1e60)
-        seeds.append(sample[np.argpartition(keys, len(batch))[: len(batch)]])
+        seeds.append(sample[np.argpartition(keys, len(batch) - 1)[: len(batch)]])
         _, scores = CenterCodes.encode(seeds[-1]).find_nearest(sample, thread_count)
         weights = np.minimum(weights, scores)
     centers = np.concatenate(seeds)

@@ -65,7 +65,9 @@ class Part:
         if not clusters.any():
             return cls(partition, (segment,), None)
         plane_cell = int(labels[clusters.argmax()])
-        return cls(partition, (segment,), Planes.encode(segment, plane_cell, thread_count))
+        return cls(
+            partition, (segment,), Planes.encode(segment, plane_cell, thread_count, query_sample)
+        )
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Part:
@@ -87,7 +89,9 @@ class Part:
                     values[name] = array.view(_RECORD_DTYPES.get(name, array.dtype))
             return owner_type(**values)
 
-        planes = load(Planes, "plane_") if "plane_table" in arrays else None
+        # Release 0.1.0 wrote "plane_". It must not find "planes_", whose anchors can lack groups.
+        prefixes = [prefix for prefix in ("planes_", "plane_") if prefix + "table" in arrays]
+        planes = load(Planes, prefixes[0]) if prefixes else None
         return cls(load(Partition, ""), (load(Segment, ""),), planes)
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
@@ -96,7 +100,7 @@ class Part:
         owners: list[tuple[str, Any]] = [("", segment), ("", self.partition)]
         owners.append(("center_", self.partition.center_codes))
         if self.planes:
-            owners += [("plane_", self.planes), ("plane_center_", self.planes.center_codes)]
+            owners += [("planes_", self.planes), ("planes_center_", self.planes.center_codes)]
         if separators := self.partition.separators:
             owners += [("separator_", separators), ("separator_center_", separators.center_codes)]
         arrays = {}

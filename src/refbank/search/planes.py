@@ -3,13 +3,16 @@
 Where overlapping clusters differ in more axes than a box covers, the direction between two
 cluster centers still separates them. For groups a and g, the difference of a point's squared
 distances to their centers is an affine function, whose maximum over the rows of g is stored.
-A query uses its nearest center as the anchor a.
+A query uses its nearest center as the anchor a. A shard has further centers without groups, which
+are the anchors of the queries that belong to other shards.
 """
 
 from __future__ import annotations
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -26,9 +29,11 @@ from refbank.search.centers import (
     score_centers,
 )
 from refbank.search.compiler import compile_entry_point, compile_function
-from refbank.search.layout import BOX_LANES, CENTER_CODES, LEAF_ROWS, PLANES
+from refbank.search.kmeans import run_kmeans
+from refbank.search.layout import BOX_LANES, CENTER_CODES, LEAF_ROWS, PLANES, count_blocks
 from refbank.search.projection import (
     ABSOLUTE_MARGIN,
+    INFINITY,
     RELATIVE_MARGIN,
     ROUND_DOWN,
     ROUND_UP,
@@ -45,6 +50,7 @@ from refbank.search.structs import (
     view_struct,
 )
 from refbank.search.threads import limit_blas_threads, run_in_ranges
+from refbank.vectors import Vectors
 
 # A center score is below the true value by less than this times the two squared code norms.
 SCORE_MARGIN = np.float32(2 * RELATIVE_MARGIN)
@@ -74,13 +80,18 @@ class Planes:
     center_codes: CenterCodes
 
     @classmethod
-    def encode(cls, segment: Segment, cell: int, thread_count: int) -> Planes:
-        """Measure every group of `cell` against the center of every other one."""
+    def encode(
+        cls, segment: Segment, cell: int, thread_count: int, query_sample: Vectors | None = None
+    ) -> Planes:
+        """Measure every group of `cell` against every anchor."""
         group_rows = segment.get_group_rows(cell)
         count = len(group_rows) - 1
-        center_codes = CenterCodes.encode(
-            np.array([segment.vectors[slice(*group_rows[i : i + 2])].mean(0) for i in range(count)])
+        anchors = np.array(
+            [segment.vectors[start:end].mean(0) for start, end in pairwise(group_rows)]
         )
+        if query_sample is not None:
+            anchors = _add_query_anchors(anchors, query_sample, thread_count)
+        center_codes = CenterCodes.encode(anchors)
         column_count = center_codes.block_count * LEAF_ROWS
         maxima = np.full((count, column_count), -np.inf, np.float32)
         errors = np.zeros(count, np.float32)
@@ -102,13 +113,15 @@ class Planes:
         run_in_ranges(process_range, count, 1, thread_count)
         centers = center_codes.decode_offsets()
         norms = np.square(centers).sum(axis=1)
-        margins = SCORE_MARGIN * (norms[:, None] + norms) + float(ABSOLUTE_MARGIN) ** 2
+        norm_sums = norms[:, None] + norms[:count]
+        margins = SCORE_MARGIN * norm_sums + float(ABSOLUTE_MARGIN) ** 2
         with limit_blas_threads():
-            squared_distances = norms[:, None] + norms - 2 * centers @ centers.T
+            squared_distances = norm_sums - 2 * centers @ centers[:count].T
         slopes = 2 * np.sqrt(squared_distances + margins)
-        supports = maxima[:, :count].T + slopes * errors + 2 * margins
-        table = allocate_aligned(count * 2 * column_count, np.int16).reshape(count, 2, -1)
-        scales = np.empty((count, 2), np.float32)
+        supports = maxima[:, : len(anchors)].T + slopes * errors + 2 * margins
+        shape = len(anchors), 2, count_blocks(count, LEAF_ROWS) * LEAF_ROWS
+        table = allocate_aligned(math.prod(shape), np.int16).reshape(shape)
+        scales = np.empty(shape[:2], np.float32)
         table[:, 1] = 1
         for side, values in enumerate((supports, slopes)):
             scales[:, side] = np.maximum(np.abs(values).max(axis=1) / TABLE_LIMIT, 1e-36)
@@ -120,6 +133,14 @@ class Planes:
         return create_struct(
             PLANES, center_codes=self.center_codes.struct, table=self.table, scales=self.scales
         )
+
+
+def _add_query_anchors(centers: Vectors, query_sample: Vectors, thread_count: int) -> Vectors:
+    """Return `centers` and the half of the sample's cluster centers that is farthest from them."""
+    cluster_count = min(len(centers), len(query_sample)) // 2 + 1
+    candidates, _ = run_kmeans(query_sample, cluster_count, 1, thread_count)
+    _, scores = CenterCodes.encode(centers).find_nearest(candidates, thread_count)
+    return np.concatenate([centers, candidates[scores > np.median(scores)]])
 
 
 @compile_entry_point
@@ -154,10 +175,13 @@ def _measure_supports(argument: Any) -> None:
 
 
 @compile_function
-def bound_groups(search: StructPointer, planes: StructPointer, slot_count: int) -> None:
+def bound_groups(
+    search: StructPointer, planes: StructPointer, group_count: int, slot_count: int
+) -> None:
     """Set each slot's anchor, and its squared distance bounds in `workspace.group_bounds`."""
     workspace, center_codes = search.workspace, planes.center_codes
     buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
+    table_width = (group_count + LEAF_ROWS - 1) & -LEAF_ROWS
     for first in range(0, slot_count, CENTER_BATCH_ROWS):
         count = min(CENTER_BATCH_ROWS, slot_count - first)
         for index in range(count):
@@ -175,15 +199,17 @@ def bound_groups(search: StructPointer, planes: StructPointer, slot_count: int) 
             scores, row = workspace.plane_scores + index * column_count, buffers.rows[index]
             anchor = find_minimum_index(scores, column_count)
             workspace.slots[first + index].anchor = anchor
-            supports, scales = planes.table + anchor * 2 * column_count, planes.scales + 2 * anchor
+            supports, scales = planes.table + anchor * 2 * table_width, planes.scales + 2 * anchor
             anchor_score, error = scores[anchor] + SCORE_MARGIN * row.term, row.error * ROUND_UP
             support_scale, slope_scale = scales[0], scales[1]
             bounds = workspace.group_bounds + (first + index) * BOX_LANES
-            for column in range(0, column_count, BOX_LANES):
+            for column in range(group_count, (group_count + BOX_LANES - 1) & -BOX_LANES):
+                scores[column] = INFINITY
+            for column in range(0, group_count, BOX_LANES):
                 support = (
                     convert_to_float(load_vector(supports + column, BOX_LANES)) * support_scale
                 )
-                slope = convert_to_float(load_vector(supports + (column_count + column), BOX_LANES))
+                slope = convert_to_float(load_vector(supports + (table_width + column), BOX_LANES))
                 excess = load_vector(scores + column, BOX_LANES) - anchor_score - support
                 bound = select_maximum(excess / (slope * slope_scale) * ROUND_DOWN - error, ZERO)
                 store_vector(bounds + column * slot_count, bound * bound)

@@ -72,7 +72,7 @@ def test_reader_that_ignores_separators_is_exact(bank, search_by_brute_force):
     """Release 0.1.0 does not know their arrays."""
     rows, patches = bank
     arrays = ExactIndex.build(rows).get_arrays()
-    del arrays["supports"]
+    arrays = {name: array for name, array in arrays.items() if not name.startswith("separator_")}
     expected = search_by_brute_force(rows, np.arange(ROW_COUNT), patches)
     assert_array_equal(search_indexes([ExactIndex.from_arrays(arrays)], patches), expected)
 

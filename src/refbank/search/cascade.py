@@ -185,6 +185,25 @@ def _select_cells(
     return is_any
 
 
+@compile_inline
+def _score_balls(
+    search: StructPointer, part: StructPointer, open_count: int, scores: Pointer
+) -> None:
+    """Write the open queries' scores for the part's centers, and raise their `center_error`."""
+    workspace, buffers, stride = (
+        search.workspace,
+        search.workspace.center_buffers,
+        search.column_count,
+    )
+    for first in range(0, open_count, CENTER_BATCH_ROWS):
+        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
+        target = scores + first * stride
+        score_centers(part.center_codes, search.patches, indices, count, buffers, target, stride)
+        for index in range(count):
+            query = workspace.queries[indices[index]]
+            query.center_error = max(query.center_error, buffers.rows[index].error)
+
+
 @compile_function
 def _score_cells(
     search: StructPointer, open_count: int, nearest_members: Pointer, containing_members: Pointer
@@ -195,33 +214,30 @@ def _score_cells(
     then has its final bound before the last round tests all remaining cells against it.
     """
     workspace, column_count = search.workspace, search.column_count
-    buffers, patches = workspace.center_buffers, search.patches
-    for first in range(0, open_count, CENTER_BATCH_ROWS):
-        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
-        scores = workspace.center_scores + first * column_count
-        for part_index in range(search.part_count):
-            center_codes = search.parts[part_index].center_codes
-            if search.parts[part_index].has_separators:
-                bound_cells(search, search.parts[part_index], indices, count, scores)
-            else:
-                score_centers(center_codes, patches, indices, count, buffers, scores, column_count)
-                for index in range(count):
-                    query = workspace.queries[indices[index]]
-                    query.center_error = max(query.center_error, buffers.rows[index].error)
-            scores = scores + center_codes.block_count * LEAF_ROWS
-        for index in range(count):
-            scores = workspace.center_scores + (first + index) * column_count
-            column = find_minimum_index(scores, column_count)
-            home_column = workspace.queries[indices[index]].home_column
-            if home_column >= 0:
-                scores[home_column] = INFINITY
-                if home_column == column:
-                    continue
-            is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
-            scores[column] = INFINITY
-            is_contained = _select_cells(search, containing_members, first + index, ZERO)
-            members = containing_members if is_contained and not is_inside else nearest_members
-            _add_member(members, column, indices[index])
+    part_scores = workspace.center_scores
+    for part_index in range(search.part_count):
+        part = search.parts[part_index]
+        if part.has_separators:
+            bound_cells(search, part, open_count, part_scores)
+        else:
+            _score_balls(search, part, open_count, part_scores)
+        part_scores = part_scores + part.center_codes.block_count * LEAF_ROWS
+    for position in range(open_count):
+        scores, query_index = (
+            workspace.center_scores + position * column_count,
+            workspace.open_queries[position],
+        )
+        column = find_minimum_index(scores, column_count)
+        home_column = workspace.queries[query_index].home_column
+        if home_column >= 0:
+            scores[home_column] = INFINITY
+            if home_column == column:
+                continue
+        is_inside = scores[column] <= workspace.radii[column] * workspace.radii[column]
+        scores[column] = INFINITY
+        is_contained = _select_cells(search, containing_members, position, ZERO)
+        members = containing_members if is_contained and not is_inside else nearest_members
+        _add_member(members, column, query_index)
 
 
 @compile_inline

@@ -8,7 +8,7 @@ import numpy as np
 
 from refbank.search.centers import CenterCodes
 from refbank.search.components import COMPONENT_SAMPLE_ROWS, find_components
-from refbank.search.layout import LEAF_ROWS, PANEL_AXES, count_blocks
+from refbank.search.layout import PANEL_AXES
 from refbank.search.partition import CellModel, Indices, Partition
 from refbank.search.separators import Separators
 from refbank.search.statistics import (
@@ -54,8 +54,7 @@ def train_components(
     labels, _ = sites.find_nearest(vectors, thread_count)
     has_cell = np.bincount(labels, minlength=len(components.sites)) >= MIN_COMPONENT_ROWS
     cell_count = 1 + int(has_cell.sum())
-    column_count = count_blocks(cell_count, LEAF_ROWS) * LEAF_ROWS
-    if len(has_cell) * column_count > MAX_SEPARATORS_PER_ROW * len(vectors):
+    if len(has_cell) * cell_count > MAX_SEPARATORS_PER_ROW * len(vectors):
         return None
 
     def fit_cell(rows: Indices) -> tuple[CellModel, Matrix]:
@@ -69,7 +68,11 @@ def train_components(
         for difference, (_, axes) in zip(differences, fits, strict=True)
     )
     separators = Separators.encode(
-        sites, np.where(has_cell, np.cumsum(has_cell), 0), cell_count, normals
+        sites,
+        CenterCodes.encode(components.robust_sites),
+        np.where(has_cell, np.cumsum(has_cell), 0),
+        cell_count,
+        normals,
     )
     partition = replace(Partition.encode([model for model, _ in fits]), separators=separators)
     labels, _ = partition.assign_rows(vectors, thread_count)
@@ -115,7 +118,7 @@ def _estimate_survival(vectors: Vectors, labels: Indices, separators: Separators
         offsets = sample_rows(vectors, rows[rows != probe], NEIGHBOR_SAMPLE_ROWS) - vectors[probe]
         distances[index] = np.sqrt(compute_squared_norms(offsets).min(initial=np.inf))
     components, _ = separators.center_codes.find_nearest(vectors[probes], 1)
-    offsets = vectors[probes] - separators.center_codes.origin[: vectors.shape[1]]
+    offsets = vectors[probes] - separators.robust_codes.origin[: vectors.shape[1]]
     shares = []
     for rows in cells:
         cell, sample = labels[rows[0]], sample_rows(vectors, rows, SUPPORT_SAMPLE_ROWS)

@@ -24,6 +24,7 @@ from refbank.vectors import Vectors
 COMPONENT_SAMPLE_ROWS = 65_536
 MAX_WHITENED_DIMENSION = 2048
 VARIANCE_FLOOR = 0.02  # of the mean variance; limits how much whitening amplifies an axis
+ROBUST_RIDGE = 2  # in mean variances
 SAMPLE_ROWS_PER_CLUSTER = 80
 SEEDING_EXPONENT = 8  # Distances between directions vary little, so seeding amplifies them.
 MIN_LINK_COSINE = 0.5
@@ -39,6 +40,7 @@ class Components:
     """A row belongs to the component of its nearest site, which need not be its nearest mean."""
 
     sites: Vectors
+    robust_sites: Vectors  # for defective patches, whose deviations the whitening amplifies
     means: Vectors
 
 
@@ -75,7 +77,9 @@ def find_components(sample: Vectors, thread_count: int) -> Components | None:
         return None
     # Among sites of equal norm, the nearest one has the largest product with the row.
     weights = np.array([directions[rows].mean(axis=0) for rows in members]) @ whitening.T
-    return Components(origin + unit * _normalize_rows(weights), origin + unit * means)
+    robust_weights = means @ axes / (variances + ROBUST_RIDGE * variances.mean()) @ axes.T
+    points = _normalize_rows(weights), _normalize_rows(robust_weights), means
+    return Components(*(origin + unit * offsets for offsets in points))
 
 
 def _normalize_rows(rows: Matrix) -> Vectors:

@@ -114,8 +114,10 @@ PLANES = StructType(
 SEPARATORS = StructType(
     "Separators",
     center_codes=CENTER_CODES,  # one site per component
+    robust_codes=CENTER_CODES,  # sites that tolerate more noise in the minor axes
     component_cells=CPointer(int64),  # 0 for a component without a cell of its own
-    normals=CPointer(uint8),  # [component][cell / 64][width / 4][64][4]
+    column_count=int64,  # cells, padded to a multiple of 16
+    normals=CPointer(uint8),  # [component][cell / 16][width / 4][16][4]
     scales=CPointer(float32),  # [component][cell]; shortens a normal to a length of at most 1
 )
 PART = StructType(

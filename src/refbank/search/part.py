@@ -76,11 +76,11 @@ class Part:
         def load(owner_type: Any, prefix: str) -> Any:
             values: dict[str, Any] = {}
             for name in (field.name for field in fields(owner_type)):
-                if name == "center_codes":
-                    values[name] = load(CenterCodes, prefix + "center_")
+                if name.endswith("_codes"):
+                    values[name] = load(CenterCodes, prefix + name.removesuffix("codes"))
                 elif name == "dimension":
                     values[name] = arrays["vectors"].shape[1]
-                elif name in ("separators", "supports") and "supports" not in arrays:
+                elif name in ("separators", "supports") and "separator_robust_origin" not in arrays:
                     values[name] = None
                 elif name == "separators":
                     values[name] = load(Separators, "separator_")
@@ -103,6 +103,7 @@ class Part:
             owners += [("planes_", self.planes), ("planes_center_", self.planes.center_codes)]
         if separators := self.partition.separators:
             owners += [("separator_", separators), ("separator_center_", separators.center_codes)]
+            owners.append(("separator_robust_", separators.robust_codes))
         arrays = {}
         for prefix, owner in owners:
             for name in (field.name for field in fields(owner)):

@@ -14,11 +14,17 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.search.centers import CenterCodes, find_minimum_index, score_centers
-from refbank.search.compiler import compile_function
+from refbank.search.centers import CENTER_BATCH_ROWS, CenterCodes, find_minimum_index, score_centers
+from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import CODE_OFFSET, LEAF_ROWS, ROW_CODE_LIMIT, SEPARATORS, count_blocks
 from refbank.search.products import STEP_BYTES, multiply_tile
-from refbank.search.projection import ABSOLUTE_MARGIN, RELATIVE_MARGIN, ROUND_DOWN, ROUND_UP, ZERO
+from refbank.search.projection import (
+    ABSOLUTE_MARGIN,
+    INFINITY,
+    RELATIVE_MARGIN,
+    ROUND_DOWN,
+    ROUND_UP,
+)
 from refbank.search.simd import convert_to_float, load_vector, select_maximum, store_vector
 from refbank.search.structs import Pointer, Struct, StructPointer, allocate_aligned, create_struct
 from refbank.vectors import Vectors
@@ -26,13 +32,15 @@ from refbank.vectors import Vectors
 # Exceeds the error of a float32 product of 4,096 elements with a unit vector, in any order.
 HEIGHT_MARGIN = 2.0**-11
 HEIGHT_BATCH_ROWS = 2048
+BLOCK_CELLS = 16
 
 
 @dataclass(frozen=True)
 class Separators:
-    """The arrays of `layout.SEPARATORS`."""
+    """The arrays of `layout.SEPARATORS`. Heights are measured from `robust_codes.origin`."""
 
     center_codes: CenterCodes
+    robust_codes: CenterCodes
     component_cells: NDArray[np.int64]
     normals: NDArray[np.uint8]
     scales: NDArray[np.float32]
@@ -41,27 +49,28 @@ class Separators:
     def encode(
         cls,
         sites: CenterCodes,
+        robust_sites: CenterCodes,
         component_cells: NDArray[np.int64],
         cell_count: int,
         cell_normals: Iterable[NDArray[np.float64]],
     ) -> Separators:
         """Quantize each cell's normals of any length, which have shape (component, dimension)."""
-        count, block_count = len(component_cells), count_blocks(cell_count, LEAF_ROWS)
-        normals = allocate_aligned(count * block_count * LEAF_ROWS * len(sites.origin), np.uint8)
-        normals = normals.reshape(count, block_count, -1, LEAF_ROWS, 4)
-        scales = np.zeros((count, block_count * LEAF_ROWS), np.float32)
+        count, block_count = len(component_cells), count_blocks(cell_count, BLOCK_CELLS)
+        normals = allocate_aligned(count * block_count * BLOCK_CELLS * len(sites.origin), np.uint8)
+        normals = normals.reshape(count, block_count, -1, BLOCK_CELLS, 4)
+        scales = np.zeros((count, block_count * BLOCK_CELLS), np.float32)
         codes = np.zeros((count, len(sites.origin)))
         for cell, values in enumerate(cell_normals):
             magnitudes = np.maximum(np.abs(values).max(axis=1, keepdims=True), 1e-100)
             codes[:, : sites.dimension] = np.rint(values / magnitudes * ROW_CODE_LIMIT)
-            block, lane = divmod(cell, LEAF_ROWS)
+            block, lane = divmod(cell, BLOCK_CELLS)
             normals[:, block, :, lane] = (codes + CODE_OFFSET).reshape(count, -1, 4)
             scales[:, cell] = ROUND_DOWN / np.maximum(np.linalg.norm(codes, axis=1), 1)
-        return cls(sites, component_cells, normals, scales)
+        return cls(sites, robust_sites, component_cells, normals, scales)
 
     def decode_normals(self, cell: int) -> Vectors:
         """Return the normal of `cell` for each component; none is longer than 1."""
-        (block, lane), dimension = divmod(cell, LEAF_ROWS), self.center_codes.dimension
+        (block, lane), dimension = divmod(cell, BLOCK_CELLS), self.center_codes.dimension
         codes = self.normals[:, block, :, lane].reshape(len(self.scales), -1)[:, :dimension]
         return (codes.astype(np.float32) - CODE_OFFSET) * self.scales[:, cell, None]
 
@@ -70,7 +79,7 @@ class Separators:
         normals, dimension = self.decode_normals(cell), rows.shape[1]
         supports = np.full(len(normals), -np.inf, np.float32)
         for start in range(0, len(rows), HEIGHT_BATCH_ROWS):
-            offsets = rows[start : start + HEIGHT_BATCH_ROWS] - self.center_codes.origin[:dimension]
+            offsets = rows[start : start + HEIGHT_BATCH_ROWS] - self.robust_codes.origin[:dimension]
             norm = np.sqrt(np.einsum("ij,ij->i", offsets, offsets).max())
             margin = HEIGHT_MARGIN * norm + ABSOLUTE_MARGIN
             supports = np.maximum(supports, (offsets @ normals.T).max(axis=0) + margin)
@@ -81,41 +90,96 @@ class Separators:
         return create_struct(
             SEPARATORS,
             center_codes=self.center_codes.struct,
+            robust_codes=self.robust_codes.struct,
+            column_count=self.scales.shape[1],
             component_cells=self.component_cells,
             normals=self.normals,
             scales=self.scales,
         )
 
 
+@compile_inline
+def _bound_query(
+    part: StructPointer, component: int, row: StructPointer, codes: Pointer, bounds: Pointer
+) -> None:
+    """Write the bounds of one query, given its `CODED_ROW` and its codes."""
+    separators, sites = part.separators, part.separators.center_codes
+    error = row.error * ROUND_UP + RELATIVE_MARGIN * np.sqrt(row.term)
+    for column in range(0, separators.column_count, BLOCK_CELLS):
+        first = component * separators.column_count + column
+        normals = separators.normals + first * sites.width
+        upcoming, step = normals + BLOCK_CELLS * sites.width, BLOCK_CELLS * STEP_BYTES
+        (products,) = multiply_tile(
+            normals, BLOCK_CELLS, sites.dimension, (codes,), (row.bias,), upcoming, step
+        )
+        heights = convert_to_float(products) * load_vector(separators.scales + first, BLOCK_CELLS)
+        gaps = heights * (row.factor / -2) - load_vector(part.supports + first, BLOCK_CELLS) - error
+        # Every reach exceeds this minimum, but the cell does not count as containing the query.
+        gaps = select_maximum(gaps, ABSOLUTE_MARGIN / 2)
+        store_vector(bounds + column, gaps * gaps)
+    for column in range(separators.column_count, part.center_codes.block_count * LEAF_ROWS):
+        bounds[column] = INFINITY
+
+
+@compile_inline
+def _sort_by_counting(
+    keys: Pointer, count: int, ends: Pointer, key_limit: int, order: Pointer
+) -> None:
+    """Write the indices that sort `keys[:count]` to `order`. `ends[:key_limit]` is scratch."""
+    for key in range(key_limit):
+        ends[key] = 0
+    for index in range(count):
+        ends[keys[index]] += 1
+    for key in range(1, key_limit):
+        ends[key] += ends[key - 1]
+    for index in range(count):
+        ends[keys[index]] -= 1
+        order[ends[keys[index]]] = index
+
+
 @compile_function
 def bound_cells(
-    search: StructPointer, part: StructPointer, query_indices: Pointer, count: int, bounds: Pointer
+    search: StructPointer, part: StructPointer, open_count: int, bounds: Pointer
 ) -> None:
-    """Write lower bounds on the squared distances from `count` queries to the rows of each cell.
+    """Write lower bounds on the squared distances from the open queries to each cell's rows.
 
-    The cell of a query's own component gets -1. The rows of `bounds` have `search.column_count`
-    elements, and `count` is at most `CENTER_BATCH_ROWS`.
+    The cell of a query's nearest site gets -1, and that of its nearest robust site 0. Each row of
+    `bounds` has `search.column_count` elements.
     """
-    separators, block_count = part.separators, part.center_codes.block_count
-    sites, buffers = separators.center_codes, search.workspace.center_buffers
-    scores, stride = search.workspace.plane_scores, sites.block_count * LEAF_ROWS
-    score_centers(sites, search.patches, query_indices, count, buffers, scores, stride)
-    for index in range(count):
-        row, codes = buffers.rows[index], buffers.codes + index * sites.width
-        component = find_minimum_index(scores + index * stride, stride)
-        error = row.error * ROUND_UP + RELATIVE_MARGIN * np.sqrt(row.term)
-        for block_index in range(block_count):
-            first = (component * block_count + block_index) * LEAF_ROWS
-            normals = separators.normals + first * sites.width
-            upcoming = normals + LEAF_ROWS * sites.width
-            prefetch_step = LEAF_ROWS * STEP_BYTES if block_index + 1 < block_count else 0
-            (products,) = multiply_tile(
-                normals, LEAF_ROWS, sites.dimension, (codes,), (row.bias,), upcoming, prefetch_step
+    workspace, separators, sites = search.workspace, part.separators, part.separators.center_codes
+    buffers, scores, stride = (
+        workspace.center_buffers,
+        workspace.plane_scores,
+        sites.block_count * LEAF_ROWS,
+    )
+    components, order, ends = (
+        workspace.query_components,
+        workspace.query_order,
+        workspace.component_ends,
+    )
+    for first in range(0, open_count, CENTER_BATCH_ROWS):
+        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
+        score_centers(sites, search.patches, indices, count, buffers, scores, stride)
+        for index in range(count):
+            components[first + index] = find_minimum_index(scores + index * stride, stride)
+    # In this order, the queries of one component share one read of its normals.
+    _sort_by_counting(components, open_count, ends, stride, order)
+    for index in range(open_count):
+        workspace.members[index] = workspace.open_queries[order[index]]
+    for first in range(0, open_count, CENTER_BATCH_ROWS):
+        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.members + first
+        score_centers(
+            separators.robust_codes, search.patches, indices, count, buffers, scores, stride
+        )
+        for index in range(count):
+            position = order[first + index]
+            component, target = int(components[position]), bounds + position * search.column_count
+            _bound_query(
+                part, component, buffers.rows[index], buffers.codes + index * sites.width, target
             )
-            heights = convert_to_float(products) * load_vector(separators.scales + first, LEAF_ROWS)
-            supports = load_vector(part.supports + first, LEAF_ROWS)
-            gaps = select_maximum(heights * (row.factor / -2) - supports - error, ZERO)
-            store_vector(bounds + block_index * LEAF_ROWS, gaps * gaps)
-        if separators.component_cells[component]:
-            bounds[separators.component_cells[component]] = -1
-        bounds = bounds + search.column_count
+            robust_component = find_minimum_index(scores + index * stride, stride)
+            cells = separators.component_cells
+            if cells[robust_component] > 0:
+                target[cells[robust_component]] = 0
+            if cells[component] > 0:
+                target[cells[component]] = -1

@@ -105,6 +105,9 @@ WORKSPACE = StructType(
     slot_offsets=CPointer(int8),
     sketches=CPointer(float32),
     open_queries=CPointer(int64),  # those that their home cell did not settle
+    query_components=CPointer(int32),
+    query_order=CPointer(int32),
+    component_ends=CPointer(int32),
     plane_scores=CPointer(float32),
     group_bounds=CPointer(float32),  # [group / 16][slot][16]
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
@@ -168,6 +171,9 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
         open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
+        query_components=allocate_aligned(BATCH_QUERIES, np.int32),
+        query_order=allocate_aligned(BATCH_QUERIES, np.int32),
+        component_ends=allocate_aligned(plane_column_count, np.int32),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
         group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
         slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),

@@ -27,8 +27,16 @@ from refbank.search.workspace import (
 )
 
 PREFETCH_DISTANCE_BYTES = 6144
-# With fewer visitors, a leaf's later stages are rarely read, so they are not prefetched.
-MIN_PREFETCH_VISITORS = 4
+# With fewer visitors, stages 1, 2 and 3 are rarely read, so they are not prefetched.
+MIN_PREFETCH_VISITORS = 3, 8, 32
+
+
+@compile_inline
+def _count_prefetched_bytes(cell: StructPointer, visitor_count: int) -> int:
+    for stage in range(1, cell.stage_count):
+        if visitor_count < MIN_PREFETCH_VISITORS[stage - 1]:
+            return int(get_stage_offset(stage, get_stage_axes(cell, stage)[0]))
+    return int(cell.leaf_bytes)
 
 
 @compile_inline
@@ -104,8 +112,7 @@ def scan_visits(
         visit, upcoming = visits[index], visits[min(index + lead, visit_count - 1)]
         leaf_index, block = chunk.leaf_start + visit.leaf, blocks + visit.leaf * block_bytes
         leaf, target = segment.leaves[leaf_index], blocks + upcoming.leaf * block_bytes
-        is_busy = upcoming.end - upcoming.start >= MIN_PREFETCH_VISITORS
-        byte_count = block_bytes if is_busy else head_bytes
+        byte_count = _count_prefetched_bytes(cell, upcoming.end - upcoming.start)
         slots, count = workspace.visitors + visit.start, int64(visit.end - visit.start)
         counters.code_bytes += byte_count
         counters.leaf_scans += count

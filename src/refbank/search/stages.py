@@ -120,11 +120,11 @@ def scan_stage(
         cast_pointer(get_slot_stage(workspace, cell, stage_index, 0), np.int8),
     )
     masks, total, i, step_count = workspace.leaf_masks, 0, 0, axis_count // STEP_BYTES
-    step, total_step_count = PREFETCH_UNIT_BYTES, step_count * ((count + 3) >> 2)
-    step <<= int(step * total_step_count < target_bytes) + (
-        2 * step * total_step_count < target_bytes
-    )
-    done_bytes = max(0, target_bytes - step * total_step_count)
+    # The shortest step of 1, 2 or 4 units that leaves little more than the headers to a burst.
+    capacity = PREFETCH_UNIT_BYTES * step_count * ((count + 3) >> 2)
+    code_bytes = target_bytes - 2 * LEAF_VECTOR_BYTES
+    shift = int(capacity < code_bytes) + int(2 * capacity < code_bytes)
+    step, done_bytes = PREFETCH_UNIT_BYTES << shift, max(0, target_bytes - (capacity << shift))
     prefetch_units(target, done_bytes)
     while i + 4 <= count and done_bytes < target_bytes:
         tile = slots[i], slots[i + 1], slots[i + 2], slots[i + 3]

@@ -33,6 +33,7 @@ def build_updated_shard(rows, row_ids, patches):
         np.concatenate([rows[base_ids], patches]),
         row_ids=np.append(base_ids, removed_ids),
         thread_count=THREAD_COUNT,
+        query_sample=rows[::32],
     )
     return index.update(rows[added_ids], added_ids, removed_ids, thread_count=THREAD_COUNT)
 

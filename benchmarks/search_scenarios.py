@@ -53,11 +53,13 @@ def compare_layouts(rows, parts, layouts):
 
 
 def build_shards(rows):
-    shards = train_router(
-        rows[:: -(-len(rows) // ROUTER_SAMPLE_ROWS)].copy(), SHARD_COUNT, 1
-    ).assign_shards(rows)
+    sample = rows[:: -(-len(rows) // ROUTER_SAMPLE_ROWS)].copy()
+    shards = train_router(sample, SHARD_COUNT, 1).assign_shards(rows)
     members = [np.flatnonzero(shards == shard) for shard in range(SHARD_COUNT)]
-    return [ExactIndex.build(rows[row_ids], row_ids=row_ids) for row_ids in members]
+    return [
+        ExactIndex.build(rows[row_ids], row_ids=row_ids, query_sample=sample[::8])
+        for row_ids in members
+    ]
 
 
 def measure_shards(rows, parts, options):

@@ -14,6 +14,7 @@ import numpy as np
 from refbank.search.centers import CenterCodes
 from refbank.search.kmeans import label_connected_clusters, run_kmeans
 from refbank.search.statistics import (
+    PROBE_COUNT,
     Matrix,
     compute_squared_norms,
     group_rows,
@@ -31,8 +32,10 @@ MIN_LINK_COSINE = 0.5
 MIN_COMPONENT_SAMPLE_ROWS = 8
 MIN_COMPONENT_COUNT = 8
 # Components pay if COMPARED_RANK local axes leave this share of what as many global ones leave.
-COMPARED_RANK, MAX_RESIDUAL_SHARE = 48, 0.25
-MAX_SEPARATION = 3.5  # in radii; balls suffice for components that are farther apart
+COMPARED_RANK, MAX_RESIDUAL_SHARE = 48, 0.18
+MIN_SPREAD_SHARE = 0.12  # of the total variance; balls suffice for narrower components
+NEIGHBOR_COUNT = 128
+PURE_QUANTILE = 0.2
 
 
 @dataclass(frozen=True)
@@ -53,9 +56,13 @@ def find_components(sample: Vectors, thread_count: int) -> Components | None:
         return None
     origin = np.median(sample[:: 1 + len(sample) // 4096], axis=0)
     offsets, unit = normalize_offsets(sample, origin)
-    variances, axes = np.linalg.eigh(_compute_moments(offsets))
+    variances, axes = np.linalg.eigh(
+        _compute_moments(offsets[:: 1 + len(offsets) // (64 * sample.shape[1])])
+    )
     floor = VARIANCE_FLOOR * variances.mean() + 1e-12
     whitening = (axes / np.sqrt(np.maximum(variances, floor))).astype(np.float32)
+    if not _has_low_local_rank(offsets, whitening, variances):
+        return None
     directions = _normalize_rows(offsets @ whitening)
     centers, _ = run_kmeans(directions, cluster_count, SEEDING_EXPONENT, thread_count)
     centers = _normalize_rows(centers)
@@ -64,17 +71,7 @@ def find_components(sample: Vectors, thread_count: int) -> Components | None:
     members = [rows for rows in group_rows(labels)[1] if len(rows) >= MIN_COMPONENT_SAMPLE_ROWS]
     if len(members) < MIN_COMPONENT_COUNT:
         return None
-    largest = sorted(members, key=len)[-MIN_COMPONENT_COUNT:]
-    residuals = [_estimate_residual(offsets[rows]) for rows in largest]
-    residual = np.average(residuals, weights=[len(rows) for rows in largest])
-    if residual >= MAX_RESIDUAL_SHARE * variances[:-COMPARED_RANK].sum():
-        return None
     means = np.array([offsets[rows].mean(axis=0) for rows in members])
-    norms = compute_squared_norms(means)
-    distances = norms[:, None] + norms - 2 * means @ means.T
-    spreads = np.array([compute_squared_norms(offsets[rows]).mean() for rows in members]) - norms
-    if np.median(distances) > MAX_SEPARATION**2 * np.median(spreads):
-        return None
     # Among sites of equal norm, the nearest one has the largest product with the row.
     weights = np.array([directions[rows].mean(axis=0) for rows in members]) @ whitening.T
     robust_weights = means @ axes / (variances + ROBUST_RIDGE * variances.mean()) @ axes.T
@@ -91,9 +88,17 @@ def _compute_moments(offsets: Matrix) -> Matrix:
     return (offsets.T @ offsets).astype(np.float64) / len(offsets)
 
 
-def _estimate_residual(rows: Matrix) -> float:
-    """Return the variance outside `COMPARED_RANK` principal axes; infinity for too few `rows`."""
-    if len(rows) < 2 * COMPARED_RANK:
-        return np.inf
-    variances = np.linalg.eigvalsh(_compute_moments(rows - rows.mean(axis=0)))
-    return float(variances[:-COMPARED_RANK].sum() * len(rows) / (len(rows) - COMPARED_RANK))
+def _has_low_local_rank(offsets: Matrix, whitening: Matrix, variances: Matrix) -> bool:
+    """Return whether typical neighborhoods overlap, and vary along few axes. It is a quick test."""
+    probes = offsets[np.linspace(0, len(offsets) - 1, PROBE_COUNT, dtype=np.int64)]
+    products = probes @ whitening @ whitening.T @ offsets.T
+    neighbors = offsets[np.argpartition(-products, NEIGHBOR_COUNT, axis=1)[:, :NEIGHBOR_COUNT]]
+    neighbors -= neighbors.mean(axis=1, keepdims=True)
+    sums = np.linalg.eigvalsh(neighbors @ neighbors.transpose(0, 2, 1))
+    # The neighborhoods in rare components include foreign rows, so the low quantile counts.
+    spread = np.quantile(sums.mean(axis=1), PURE_QUANTILE)
+    residual = np.quantile(sums[:, :-COMPARED_RANK].mean(axis=1), PURE_QUANTILE)
+    return bool(
+        spread > MIN_SPREAD_SHARE * variances.sum()
+        and residual < MAX_RESIDUAL_SHARE * variances[:-COMPARED_RANK].sum()
+    )

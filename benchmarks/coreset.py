@@ -42,10 +42,10 @@ SECTIONS = {
 CONCURRENT_SECTIONS = {"tree", "depth", "versions", "variants"}
 
 
-def run_workload(function, name, thread_count, arguments):
+def run_workload(function, name, seed, thread_count, arguments):
     select_greedy(np.random.default_rng(0).random((40_000, 32)), 20_000)  # loads the kernels
     with threadpool_limits(thread_count):
-        rows = function(name, thread_count, *arguments)
+        rows = function(name, seed, thread_count, *arguments)
         return [{"workload": get_display_name(name), **row} for row in rows]
 
 
@@ -60,7 +60,7 @@ def run_section(section, options):
     rows = []
     with ProcessPoolExecutor(worker_count, max_tasks_per_child=1) as pool:
         futures = [
-            pool.submit(run_workload, function, name, thread_count, arguments)
+            pool.submit(run_workload, function, name, options.seed, thread_count, arguments)
             for name in filter(None, names)
         ]
         for future in futures:
@@ -108,6 +108,7 @@ def main():
     parser.add_argument("--sections", nargs="+", choices=SECTIONS, default=list(SECTIONS))
     parser.add_argument("--workloads", nargs="+", choices=ALL_WORKLOADS, default=ALL_WORKLOADS)
     parser.add_argument("--features", help=".npy file of shape (image, patch, feature)")
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--output-directory", type=Path, help="for JSON results and the plots")
     options = parser.parse_args()

@@ -39,24 +39,24 @@ def compare_first_builds(workload, capacity, leaf_size, thread_count):
         yield {"levels": len(proposal.level_radii), "policy": policy, **ratios[policy]}
 
 
-def measure_tree(name, thread_count, capacity, leaf_size):
+def measure_tree(name, seed, thread_count, capacity, leaf_size):
     """One version from 720 contributions."""
-    workload = create_workload(name, LEAF_COUNT, leaf_size)
+    workload = create_workload(name, seed, LEAF_COUNT, leaf_size)
     yield from compare_first_builds(workload, capacity, leaf_size, thread_count)
 
 
-def measure_depth(name, thread_count, capacity):
+def measure_depth(name, seed, thread_count, capacity):
     """Leaves of `capacity` rows, so that every level reduces."""
     for leaf_count in (4, 16, 64, 256, LEAF_COUNT):
-        workload = create_workload(name, leaf_count, capacity)
+        workload = create_workload(name, seed, leaf_count, capacity)
         yield from compare_first_builds(workload, capacity, capacity, thread_count)
 
 
-def measure_versions(name, thread_count, capacity, leaf_size):
+def measure_versions(name, seed, thread_count, capacity, leaf_size):
     """500 versions with drift, and a rare mode in one contribution of version 20."""
     version_count, version_size = 500, LEAVES_PER_VERSION * leaf_size
     workload = create_workload(
-        name, version_count * LEAVES_PER_VERSION, leaf_size, station_count=24
+        name, seed, version_count * LEAVES_PER_VERSION, leaf_size, station_count=24
     )
     vectors, rng = workload.vectors, np.random.default_rng(1)
     # The drift totals one root-mean-square radius of the data; the rare mode lies two away.
@@ -95,9 +95,9 @@ def measure_versions(name, thread_count, capacity, leaf_size):
                 }
 
 
-def measure_variants(name, thread_count, capacity, leaf_size):
+def measure_variants(name, seed, thread_count, capacity, leaf_size):
     """The trade-offs, each as one first build and as 30 versions of the same input."""
-    workload = create_workload(name, LEAF_COUNT, leaf_size, station_count=24)
+    workload = create_workload(name, seed, LEAF_COUNT, leaf_size, station_count=24)
     row_count, row_ids, costs = len(workload.vectors), {}, {}
     for version_count in (1, LEAF_COUNT // LEAVES_PER_VERSION):
         for variant, (bank_class, options, create_context) in VARIANTS.items():
@@ -126,9 +126,9 @@ def select_naively(row_count, count, compute_squared_distances):
     return order
 
 
-def measure_greedy(name, thread_count, row_count, naive_step_count):
+def measure_greedy(name, seed, thread_count, row_count, naive_step_count):
     """Select 10% on one thread. Every naive step costs the same, so its time is scaled up."""
-    vectors = create_workload(name, 50, row_count // 50).vectors
+    vectors = create_workload(name, seed, 50, row_count // 50).vectors
     norms, differences = np.einsum("ij,ij->i", vectors, vectors), np.ones_like(vectors)
 
     def subtract_center(center):

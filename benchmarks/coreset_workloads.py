@@ -26,7 +26,7 @@ class Workload:
     held_out: np.ndarray
 
 
-def create_workload(name, leaf_count, leaf_size, station_count=720, seed=0):
+def create_workload(name, seed, leaf_count, leaf_size, station_count=720):
     """`name` is a mixture profile, "chain", "plane", or an .npy file (image, patch, feature)."""
     rng = np.random.default_rng(seed)
     row_count = leaf_count * leaf_size

@@ -49,8 +49,9 @@ the GIL and queues to get it back. Measured again, in microseconds per row from 
 
 | Share of the rows read | 100% | 25% | 5% | 2% |
 | --- | --- | --- | --- | --- |
-| 1 thread (kept) | 0.3 to 1.3 | 0.6 to 0.7 | 1.2 to 1.4 | 1.6 to 1.7 |
+| 1 thread | 0.3 to 1.3 | 0.6 to 0.7 | 1.2 to 1.4 | 1.6 to 1.7 |
 | 8 threads | 0.4 | 2.8 to 3.0 | 7.1 to 7.2 | 7.9 to 10.8 |
 
 End to end, an hourly draft took 5.5 to 5.7 s before and 5.2 to 6.6 s after, with other changes and
 another machine load in between, so those runs show no gain. Reads from a cold disk are unmeasured.
+A kernel that releases the GIL later made threads pay; see [coreset-root.md](coreset-root.md).

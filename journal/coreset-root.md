@@ -74,6 +74,24 @@ As one first build:
   to 1.041, the later endpoint 0.973 to 1.047, and the one that covers more 1.022 to 1.086. The seed
   matters more than the rule, and the benchmark's seed is the worst of the four.
 
+## The chain after 500 versions
+
+The chain ended at 1.051 at capacity 500, and I took that for a near miss. Ten seeds gave 0.96 to
+1.25, with a mean of 1.12, so seed 0 is a lucky one. Dividing both radii by that of evenly spaced
+rows shows where the spread comes from:
+
+| Version | 25 | 50 | 100 | 200 | 350 | 500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| refbank | 0.96-1.04 | 1.25-1.29 | 1.37-1.41 | 1.42-1.46 | 1.44-1.47 | 1.44-1.47 |
+| Greedy | 0.98-1.08 | 1.17-1.39 | 1.16-1.55 | 1.16-1.71 | 1.20-1.63 | 1.16-1.54 |
+
+On a line, greedy bisects the two intervals beside its first row, so its radius depends on where
+that row lies, and drift moves it. The repair forgets its start and levels off at 1.46 on every seed.
+No swap can lower that: with all gaps at least `s`, any eviction opens a hole of radius at least `s`.
+Matching a lucky greedy run would move most rows, as a new selection over the whole history does,
+which gives up the cost that follows the input. I left it as a miss. The plane ends at 1.02 to 1.04
+on five seeds.
+
 ## Plan the evictions before the insertions
 
 A fleet run published 720,000 new rows only after 422 s, most of it in the root at 1.3 of 4 cores.
@@ -94,3 +112,29 @@ A profile of versions with 4,000 new rows then showed a quarter of the draft in 
 of each round, mostly for opening blobs, and 7% in set differences of all row IDs. Rounds now use the
 lower bound on `s`, and the changes come from the slots. The machine's load varied more between runs
 than these changes gained, so I have no figure for them; such a version takes about 2 CPU-seconds.
+
+## The serial part
+
+A cProfile run of 720,000 clustered rows into a 2M-row bank, on 6 or 7 threads of a loaded machine,
+one run each. The changes were applied together; each row is its own function's time.
+
+| Step | Change | Before | After |
+| --- | --- | --- | --- |
+| Reading rows | A kernel calls `pread`, verifies and copies in one pass, on all threads | 20.8 s | 5.6 s |
+| Indexing the inserted rows | Trained for the expected queries, not for unlimited ones | 14.5 s | 4.8 s |
+| The repair in all | | 52.1 s | 33.9 s |
+| The draft, with two new bases | | 75.3 s | 52.2 s |
+
+A 4,000-row version spent a third of its 1 s sorting and partitioning the 2M-row member table. It now
+sorts packed integers, and takes the closest pairs from below a sampled limit.
+
+A first build started 8,710 threads, 14 s of its 141 s selection: the self-search asked for a varying
+thread count, and each change replaced the pool. For 504,000 of 720,000 rows on 5 threads, a fixed
+count took the selection from 29.4 to 27.3 s, and training its indexes for a quarter or a sixteenth of
+their queries to 22.9 or 21.9 s. An eighth made no difference on diffuse and overlapping.
+
+What remains serial is the search index's training, which is Python for each cell, and the
+bookkeeping of each round.
+
+**Tasks stay on the merger for 15 s.** An hourly tree has two leaf tasks, so a second node read and
+hashed 2.4 GB of bases, 1 to 7 core-seconds, to score 32,000 rows in 0.2 core-seconds.

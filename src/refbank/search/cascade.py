@@ -145,7 +145,8 @@ def _search_cell(
             continue
         has_planes = segment_index == 0 and cell_index == part.plane_cell
         if has_planes:
-            bound_groups(search, part.planes, segment.chunks[cell_index].group_count, slot_count)
+            group_count = 0 if is_seed_only else segment.chunks[cell_index].group_count
+            bound_groups(search, part.planes, group_count, slot_count)
         if round_index != LAST_ROUND and segment_index == 0:
             seed_slots(search, partition, segment, cell_index, slot_count, has_planes)
         if not is_seed_only:

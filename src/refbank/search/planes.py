@@ -178,7 +178,7 @@ def _measure_supports(argument: Any) -> None:
 def bound_groups(
     search: StructPointer, planes: StructPointer, group_count: int, slot_count: int
 ) -> None:
-    """Set each slot's anchor, and its squared distance bounds in `workspace.group_bounds`."""
+    """Set each slot's anchor, and its `workspace.group_bounds` for all groups or for none."""
     workspace, center_codes = search.workspace, planes.center_codes
     buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
     table_width = (group_count + LEAF_ROWS - 1) & -LEAF_ROWS

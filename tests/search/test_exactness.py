@@ -156,6 +156,19 @@ def test_planes_survive_storage_and_updates(search_by_brute_force, sample_subspa
     assert np.all(search_indexes([index], patches, upper_bounds=bounds)[0] <= bounds)
 
 
+def test_planes_of_the_first_release_are_loaded(search_by_brute_force, sample_subspace_mixture):
+    rng = np.random.default_rng(0)
+    rows = sample_subspace_mixture(rng, 6000, 64, component_count=1)
+    arrays = ExactIndex.build(rows).get_arrays()
+    index = ExactIndex.from_arrays(
+        {name.replace("planes_", "plane_"): array for name, array in arrays.items()}
+    )
+    assert_array_equal(index.get_arrays()["planes_table"], arrays["planes_table"])
+    patches = create_patches(rng, rows, 30)
+    expected = search_by_brute_force(rows, np.arange(len(rows)), patches)
+    assert_array_equal(search_indexes([index], patches), expected)
+
+
 @pytest.mark.parametrize("dimension", [32, 100])
 def test_home_cells_do_not_hide_rows_of_other_shards_or_updates(search_by_brute_force, dimension):
     rng = np.random.default_rng(dimension)

@@ -73,6 +73,7 @@ class LayoutWriter:
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
     def _sample_rows(self, row_ids: VectorIds, limit: int) -> Vectors:
+        limit = min(limit, _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256))
         return self._read_vectors(np.sort(np.random.default_rng(0).permutation(row_ids)[:limit]))
 
     def index_shard(self, row_ids: VectorIds, bank_row_ids: VectorIds) -> ShardLayout:
@@ -101,9 +102,10 @@ class LayoutWriter:
 
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
-        sample_size = _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256)
         router = train_router(
-            self._sample_rows(row_ids, sample_size), self._part_type.shard_count, self._thread_count
+            self._sample_rows(row_ids, len(row_ids)),
+            self._part_type.shard_count,
+            self._thread_count,
         )
         shard_ids = self._split_rows(router, row_ids)
         shards = tuple(self.index_shard(ids, row_ids) for ids in shard_ids)

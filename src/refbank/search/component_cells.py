@@ -47,6 +47,8 @@ def train_components(
 
     Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows.
     """
+    if len(vectors) < MIN_SEPARATED_ROWS:
+        return None
     sample = sample_rows(queries, np.arange(len(queries)), COMPONENT_SAMPLE_ROWS)
     if not (components := find_components(sample, thread_count)):
         return None

@@ -107,7 +107,7 @@ SEGMENT = StructType(
 )
 PLANES = StructType(
     "Planes",
-    center_codes=CENTER_CODES,  # one center per group
+    center_codes=CENTER_CODES,  # one center per group, then the anchors without a group
     table=CPointer(int16),  # [anchor][support, slope][group], rounded up
     scales=CPointer(float32),  # [anchor][support, slope]
 )

@@ -37,7 +37,7 @@ from refbank.search.separators import Separators
 from refbank.search.simd import load_vector, prefetch_bytes, store_vector
 from refbank.search.structs import Struct, StructType, allocate_aligned, create_struct, view_struct
 from refbank.search.threads import MIN_THREAD_ROWS, run_in_ranges
-from refbank.vectors import Vectors
+from refbank.vectors import MAX_MAGNITUDE, Vectors
 
 Indices = NDArray[np.int64]
 
@@ -163,7 +163,8 @@ class Partition:
         sites = self.centers
         if self.separators:
             codes = self.separators.center_codes
-            sites = (codes.origin + codes.decode_offsets()).astype(np.float32)
+            points = codes.origin + codes.decode_offsets()
+            sites = np.clip(points, -MAX_MAGNITUDE, MAX_MAGNITUDE).astype(np.float32)
         return sites[:, : self.dimension]
 
     def assign_rows(self, vectors: Vectors, thread_count: int) -> tuple[Indices, NDArray[np.bool_]]:

@@ -116,9 +116,9 @@ WORKSPACE = StructType(
     leaf_masks=CPointer(int32),
     visits=VISIT,
     visitors=CPointer(int32),
-    scan_sums=CPointer(float32),
+    scan_sums=CPointer(float32),  # [slot][row of the current leaf]
     candidates=CANDIDATE,
-    survivors=CPointer(int32),
+    survivors=CPointer(int32),  # the slots that passed the latest stage
     pending=CPointer(int32),
 )
 # What one entry into the cascade works on.

@@ -42,6 +42,21 @@ node with an unanswered probe goes last.
 The longer queue also accepted hedges that the short one had refused, which doubled the work at the
 start of an overload. A hedge now first waits as long as its target's backlog.
 
+## With a real, fast search
+
+`cluster_scoring.py` on 1M `clustered` rows and an otherwise idle AMD EPYC Zen 3, alternately:
+
+| | 0.1.0 | 372bf44 |
+| --- | --- | --- |
+| Peak, parts/s | 1,178, 1,239, 1,188 | 1,358, 1,195, 1,437 |
+| p99 at 70% of that peak | 52, 56, 49 | 58, 67, 70 |
+| Paused, worst 10 s | 116, 278, 105 | 320, 113, 159 |
+| Killed, worst 10 s | 85, 209, 232 | 561 (5 refused), 63, 83 |
+| Served at twice the peak | 104%, 95%, 101% | 88%, 94%, 97% |
+
+The host's speed varies more than the two commits differ. In the worst run, 951 parts/s at 124 for
+each core-second needed 96% of the 8 surviving cores.
+
 ## Splitting a slow search
 
 `python experiments/split_policies.py`, for a 60 ms search: p50 and p99 in ms, and relative CPU time.

@@ -119,6 +119,6 @@ def test_each_patch_ignores_its_excluded_row(cluster, monkeypatch, uses_gateway)
     np.testing.assert_allclose(result.distances, second_distances * [1, 0, 0, 1], rtol=1e-6)
     result = client.score_patches("p", BANK, excluded_vector_ids=[[0, 1], [1, 0], [-1, 2], [0, 1]])
     assert result.vector_ids.tolist() == [2, 2, 0, 3]
-    for invalid_ids in ([0], [0.5] * 4, [0] * 12):
-        with pytest.raises(InvalidInputError, match="expected 4 integers"):
+    for invalid_ids in ([[0, 1, 2, 3], [1, 0, 3, 2]], [0], [0.5] * 4, [0] * 12):
+        with pytest.raises(InvalidInputError, match=r"expected integers of shape \(4,\)"):
             client.score_patches("p", BANK, excluded_vector_ids=invalid_ids)

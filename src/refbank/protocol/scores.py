@@ -29,12 +29,13 @@ def convert_excluded_ids(values: ArrayLike | None, patch_count: int) -> VectorId
     if values is None:
         return None
     array = np.asarray(values)
-    if array.dtype.kind not in "iu" or array.size not in (patch_count, 2 * patch_count):
+    has_pairs = array.size == 2 * patch_count and array.shape[-1:] == (2,)
+    if array.dtype.kind not in "iu" or not (array.size == patch_count or has_pairs):
         raise InvalidInputError(
-            f"excluded_vector_ids has {array.size} values of dtype {array.dtype}; "
-            f"expected {patch_count} integers, one for each patch, or two for each"
+            f"excluded_vector_ids has shape {array.shape} and dtype {array.dtype}; "
+            f"expected integers of shape ({patch_count},) or ({patch_count}, 2)"
         )
-    return array.astype("<i8").reshape(patch_count, 1 + (array.size > patch_count))
+    return array.astype("<i8").reshape(patch_count, 1 + has_pairs)
 
 
 class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -61,6 +61,8 @@ class ScoreApi:
             array = decode_array(memoryview(body)[:array_end])
             patches = convert_to_rows(array, part_type.dimension, name="patches")
             suffix = np.frombuffer(body[array_end:], "<i8") if suffix_bytes else None
+            if suffix is not None and len(suffix) == 2 * len(patches):
+                suffix = suffix.reshape(-1, 2)
             excluded_ids = convert_excluded_ids(suffix, len(patches))
             try:
                 result = await self._scoring.score_bank(part_type, query, patches, excluded_ids)

@@ -81,7 +81,7 @@ class Node:
         )
 
         placement = Placement(self.catalog, self.peers)
-        self._last_state_path = config.data_directory / "last-state"
+        self._last_state_path = config.data_directory / "last-state-1"  # 1 is the format version
         placement.restore_own_state(self._last_state_path)
         self.host = ShardHost(
             self.catalog, self.peers, placement, self.archives, merge_thread_count

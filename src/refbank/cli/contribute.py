@@ -18,7 +18,7 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import create_progress, print_json, print_records
-from refbank.client.async_client import PUBLICATION_TIMEOUT_SECONDS
+from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file

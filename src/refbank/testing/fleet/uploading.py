@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import uvloop
 
-from refbank.client.async_client import PUBLICATION_TIMEOUT_SECONDS, AsyncClient
+from refbank.client.async_client import AsyncClient
+from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.protocol.config_files import ClientConfig

@@ -1,0 +1,94 @@
+"""The calls for part types, the status, credentials and members."""
+
+from __future__ import annotations
+
+from typing import Literal
+
+from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.client.connection import format_path
+from refbank.protocol.limits import (
+    validate_name,
+)
+from refbank.protocol.messages import (
+    DEFAULT_CAPACITY,
+    DEFAULT_EPSILON,
+    ClusterStatus,
+    Credential,
+    CredentialRequest,
+    IssuedCredential,
+    Member,
+    PartType,
+    PartTypeRequest,
+    PartTypeSettings,
+)
+
+
+class AdministrationCalls(BaseCalls):
+    async def create_part_type(
+        self,
+        name: str,
+        dimension: int = 256,
+        capacity: int = DEFAULT_CAPACITY,
+        *,
+        extractor_id: str | None = None,
+        epsilon: float = DEFAULT_EPSILON,
+        shard_count: int | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> PartType:
+        """Create the part type, or return it if it exists with the same parameters."""
+        message = create_message(
+            PartTypeRequest,
+            dimension=dimension,
+            capacity=capacity,
+            extractor_id=extractor_id,
+            epsilon=epsilon,
+            shard_count=shard_count,
+        )
+        path = format_path(name)
+        return await self._request("PUT", path, PartType, timeout_seconds, message=message)
+
+    async def get_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
+        return await self._request("GET", format_path(name), PartType, timeout_seconds)
+
+    async def list_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[PartType]:
+        return await self._request("GET", "/v1/part-types", list[PartType], timeout_seconds)
+
+    async def configure_part_type(
+        self, name: str, settings: PartTypeSettings, *, timeout_seconds: float = TIMEOUT
+    ) -> PartType:
+        path = format_path(name, "settings")
+        return await self._request("PUT", path, PartType, timeout_seconds, message=settings)
+
+    async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
+        return await self._request("GET", "/v1/status", ClusterStatus, timeout_seconds)
+
+    async def create_credential(
+        self,
+        role: Literal["admin", "station", "reader"],
+        subject: str,
+        *,
+        timeout_seconds: float = TIMEOUT,
+    ) -> IssuedCredential:
+        """Issue a token. For the role "station", `subject` is the only ID it contributes as."""
+        message = create_message(CredentialRequest, role=role, subject=subject)
+        return await self._request(
+            "POST", "/v1/credentials", IssuedCredential, timeout_seconds, message=message
+        )
+
+    async def list_credentials(self, *, timeout_seconds: float = TIMEOUT) -> list[Credential]:
+        return await self._request("GET", "/v1/credentials", list[Credential], timeout_seconds)
+
+    async def revoke_credential(
+        self, credential_id: str, *, timeout_seconds: float = TIMEOUT
+    ) -> Credential:
+        path = f"/v1/credentials/{validate_name(credential_id, 'credential_id')}"
+        return await self._request("DELETE", path, Credential, timeout_seconds)
+
+    async def add_member(self, member: Member, *, timeout_seconds: float = TIMEOUT) -> None:
+        path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"
+        await self._connection.request_bytes("PUT", path, timeout_seconds, message=member)
+
+    async def remove_member(self, node_id: str, *, timeout_seconds: float = TIMEOUT) -> None:
+        path = f"/v1/members/{validate_name(node_id, 'node_id')}"
+        await self._connection.request_bytes("DELETE", path, timeout_seconds)

@@ -1,0 +1,199 @@
+"""The calls that submit, retract and look up contributions."""
+
+from __future__ import annotations
+
+import time
+from typing import Any, Literal, TypeVar
+
+import msgspec
+from numpy.typing import ArrayLike
+
+from refbank.client.calls.base import create_message
+from refbank.client.calls.scoring import ScoringCalls
+from refbank.client.calls.versions import VersionCalls, format_version_path
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.client.connection import format_path
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.ledger import ContributionQuery, ContributionRecord, Receipt
+from refbank.protocol.limits import (
+    MAX_CONTRIBUTION_BYTES,
+    MAX_WAIT_SECONDS,
+    PAGE_SIZE,
+    validate_name,
+)
+from refbank.protocol.messages import (
+    RetractionRequest,
+    StationStatus,
+)
+from refbank.protocol.npy import encode_array
+from refbank.vectors import convert_to_rows
+
+T = TypeVar("T")
+
+UPLOAD_TIMEOUT_SECONDS = 60.0
+PUBLICATION_TIMEOUT_SECONDS = 900.0
+
+
+def _format_contribution_path(part_type: str, contribution_id: str) -> str:
+    identifier = validate_name(contribution_id, "contribution_id")
+    return format_path(part_type, "contributions", identifier)
+
+
+class LedgerCalls(ScoringCalls, VersionCalls):
+    async def _request_ledger(
+        self,
+        part_type: str,
+        method: str,
+        path: str,
+        response_type: type[T],
+        timeout_seconds: float,
+        **options: Any,
+    ) -> T:
+        """Like `_request`, but go straight to the part type's storage group."""
+        started_at = time.monotonic()
+        urls = await self._connection.find_group_urls(part_type, timeout_seconds)
+        remaining_seconds = round(timeout_seconds - (time.monotonic() - started_at), 2)
+        return await self._request(
+            method, path, response_type, remaining_seconds, preferred_urls=urls, **options
+        )
+
+    async def submit_contribution(
+        self,
+        part_type: str,
+        vectors: ArrayLike,
+        *,
+        station_id: str,
+        sequence: int,
+        residual_radius: float = 0.0,
+        extractor_id: str | None = None,
+        timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
+    ) -> Receipt:
+        """Store a summary durably. A resend returns the original receipt."""
+        query = create_message(
+            ContributionQuery,
+            station_id=validate_name(station_id, "station_id"),
+            sequence=sequence,
+            residual_radius=residual_radius,
+            extractor_id=extractor_id,
+        )
+        rows = convert_to_rows(vectors)
+        if rows.nbytes > MAX_CONTRIBUTION_BYTES:
+            raise InvalidInputError(
+                f"vectors has {rows.nbytes} bytes; the limit of one contribution is "
+                f"{MAX_CONTRIBUTION_BYTES} bytes, so split it"
+            )
+        return await self._request_ledger(
+            part_type,
+            "POST",
+            format_path(part_type, "contributions"),
+            Receipt,
+            timeout_seconds,
+            query=msgspec.structs.asdict(query),
+            chunks=encode_array(rows),
+            admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
+        )
+
+    async def get_contribution(
+        self, part_type: str, contribution_id: str, *, timeout_seconds: float = TIMEOUT
+    ) -> ContributionRecord:
+        """Return the ledger's record, published or not, from a quorum."""
+        path = _format_contribution_path(part_type, contribution_id)
+        return await self._request_ledger(
+            part_type, "GET", path, ContributionRecord, timeout_seconds
+        )
+
+    async def _wait_for_version(
+        self,
+        part_type: str,
+        contribution_id: str,
+        event: Literal["published", "retracted"],
+        timeout_seconds: float,
+    ) -> int:
+        path = _format_contribution_path(part_type, contribution_id)
+        deadline = time.monotonic() + timeout_seconds
+        while (remaining_seconds := round(deadline - time.monotonic(), 3)) > 0:
+            wait_seconds = min(remaining_seconds / 2, MAX_WAIT_SECONDS)
+            query = {"wait_until": event, "wait_seconds": wait_seconds}
+            record = await self._request_ledger(
+                part_type, "GET", path, ContributionRecord, remaining_seconds, query=query
+            )
+            if (version := record.get_event_version(event)) is not None:
+                manifest = await self.get_manifest(part_type, version)
+                await self.raise_floor(part_type, version, manifest.digest)
+                return version
+            if remaining_seconds < 0.5:
+                break
+        raise UnavailableError(
+            f"contribution_id={contribution_id!r} was not {event} within "
+            f"timeout_seconds={timeout_seconds:g}"
+        )
+
+    async def wait_until_published(
+        self, receipt: Receipt, timeout_seconds: float = PUBLICATION_TIMEOUT_SECONDS
+    ) -> int:
+        """Return the first version that lists the contribution. It is scoreable."""
+        return await self._wait_for_version(
+            receipt.part_type, receipt.contribution_id, "published", timeout_seconds
+        )
+
+    async def retract_contribution(
+        self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
+    ) -> ContributionRecord:
+        """Record a retraction: the next version excludes the contribution's vectors for good."""
+        path = _format_contribution_path(part_type, contribution_id) + "/retraction"
+        message = create_message(RetractionRequest, reason=reason)
+        return await self._request(
+            "PUT", path, ContributionRecord, timeout_seconds, message=message
+        )
+
+    async def wait_until_retracted(
+        self,
+        part_type: str,
+        contribution_id: str,
+        timeout_seconds: float = PUBLICATION_TIMEOUT_SECONDS,
+    ) -> int:
+        """Return the first version without the vectors of a retracted contribution."""
+        return await self._wait_for_version(
+            part_type, contribution_id, "retracted", timeout_seconds
+        )
+
+    async def list_contributions(
+        self,
+        part_type: str,
+        version: int | None = None,
+        *,
+        station_id: str | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> list[ContributionRecord]:
+        """Return the contributions that `version` (default: the head) lists, in ledger order."""
+        manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
+        path = format_version_path(part_type, manifest.version, "contributions")
+        records: list[ContributionRecord] = []
+        while True:
+            after_vector_id = records[-1].first_vector_id if records else None
+            query = {"station_id": station_id, "after_vector_id": after_vector_id}
+            page = await self._request(
+                "GET", path, list[ContributionRecord], timeout_seconds, query=query
+            )
+            records += page
+            if len(page) < PAGE_SIZE:
+                return records
+
+    async def list_contribution_ids(
+        self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT
+    ) -> list[str]:
+        records = await self.list_contributions(part_type, version, timeout_seconds=timeout_seconds)
+        return [record.receipt.contribution_id for record in records]
+
+    async def trace_vector(
+        self, part_type: str, vector_id: int, *, timeout_seconds: float = TIMEOUT
+    ) -> ContributionRecord:
+        """Return the contribution that holds `vector_id`."""
+        path = format_path(part_type, "vectors", int(vector_id))
+        return await self._request("GET", path, ContributionRecord, timeout_seconds)
+
+    async def list_stations(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> list[StationStatus]:
+        path = format_path(part_type, "stations")
+        return await self._request("GET", path, list[StationStatus], timeout_seconds)

@@ -1,0 +1,71 @@
+"""The calls that score patches and keep the version floor."""
+
+from __future__ import annotations
+
+from numpy.typing import ArrayLike
+
+from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.connection import Connection
+from refbank.client.scorer import Scorer
+from refbank.protocol.limits import (
+    validate_name,
+)
+from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
+from refbank.vectors import convert_to_rows
+
+
+class ScoringCalls(BaseCalls):
+    def __init__(self, connection: Connection, site: str | None) -> None:
+        super().__init__(connection)
+        self._site = site
+        self._scorers: dict[str, Scorer] = {}
+
+    async def close(self) -> None:
+        for scorer in self._scorers.values():
+            await scorer.close()
+        await super().close()
+
+    def _get_scorer(self, part_type: str) -> Scorer:
+        if validate_name(part_type, "part_type") not in self._scorers:
+            self._scorers[part_type] = Scorer(self._connection, part_type, self._site)
+        return self._scorers[part_type]
+
+    async def score_patches(
+        self,
+        part_type: str,
+        patches: ArrayLike,
+        *,
+        version: int | None = None,
+        top_count: int | None = None,
+        excluded_vector_ids: ArrayLike | None = None,
+        extractor_id: str | None = None,
+        timeout_seconds: float | None = None,
+    ) -> ScoreResult:
+        """Return each patch's exact nearest distance within one version.
+
+        Without `version`, the version is never below one that this client has scored on or waited
+        for. With `top_count`, only that many of the largest distances are computed; the other
+        patches get NaN and -1. The default timeout is 30 seconds for each 8 MiB of patches.
+        With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
+        """
+        query = create_message(
+            ScoreQuery, version=version, top_count=top_count, extractor_id=extractor_id
+        )
+        rows = convert_to_rows(patches, name="patches")
+        excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
+        scorer = self._get_scorer(part_type)
+        return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids)
+
+    async def prepare_scoring(self, part_type: str) -> None:
+        """Start to connect to the replicas, so that the first part waits for no handshake.
+
+        Returns at once, also while the cluster is unreachable. `Station` calls it when it opens.
+        """
+        self._get_scorer(part_type).start_preparation()
+
+    async def get_floor(self, part_type: str) -> tuple[int, str] | None:
+        """Return the highest (version, digest) that this client has scored on or waited for."""
+        return self._get_scorer(part_type).floor
+
+    async def raise_floor(self, part_type: str, version: int, digest: str) -> None:
+        self._get_scorer(part_type).raise_floor(version, digest)

@@ -65,7 +65,10 @@ Separate runs of the table hide these gains, because the load and the seed's def
 5e80fee gave 987x, 102x, 139x, 23x and 23x with another seed and 6 parts. Two runs of the final
 kernels on the same tile parts gave 31x and 28x, with the verdict mode 5.4 and 4.7 times faster.
 
-## Limits
+## Limits at that point
+
+[search-components.md](search-components.md) and [search-scan-loop.md](search-scan-loop.md) continue
+from here.
 
 - **`overlapping` misses 200x.** A part makes 1.9M leaf scans with 5 G multiply-adds and reads 240
   MB. At the measured peaks that is 13 ms and 10-15 ms, against about 28 ms for 200x, with nothing

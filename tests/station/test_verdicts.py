@@ -152,7 +152,8 @@ def test_each_version_gets_the_exact_threshold_from_few_rescored_patches(
 
 def test_a_blocked_sync_and_recalibration_do_not_block_inspection(line, station, monkeypatch):
     calibration = station.calibrate_threshold(line.sample_parts(99))
-    version = line.publish_vectors(part := line.sample_patches(10))
+    version = line.publish_vectors(rows := line.sample_patches(10))
+    part = np.tile(rows, (2, 1))
     station.add_approved_patches(line.sample_patches(10))
     blocked, released = threading.Semaphore(0), threading.Event()
     score_patches = RemoteBank.score_patches

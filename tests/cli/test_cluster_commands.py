@@ -107,7 +107,10 @@ def test_init_from_the_example_topology(cli):
 
 def test_invalid_init_writes_nothing(cli):
     Path("topology.toml").write_text('[[nodes]]\nhots = "a.example"\n')
+    spare = '{host = "b.example", storage = false, scoring = false}'
+    Path("spare.toml").write_text(f'nodes = [{{host = "a.example"}}, {spare}]')
     for arguments, expected in (
+        (("--topology", "spare.toml", "--metadata", "sqlite"), "one host"),
         ((), "HOST"),
         (("--topology", "topology.toml"), "hots"),
         (("--topology", "absent.toml"), "absent.toml"),

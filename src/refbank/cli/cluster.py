@@ -18,6 +18,7 @@ from refbank.deployment.processes import NodeProcess, wait_until_ready, warm_ker
 from refbank.deployment.topology import (
     MetadataKind,
     Topology,
+    check_sqlite_hosts,
     create_members,
     get_host,
     is_loopback_host,
@@ -162,8 +163,7 @@ def initialize_cluster(
         else tuple(map(parse_address, addresses or ()))
     )
     members = create_members(nodes, metadata=metadata, tls=tls)
-    if metadata == "sqlite" and len({get_host(m) for m in members if m.group is not None}) > 1:
-        raise InvalidInputError("--metadata=sqlite requires all storage nodes on one host")
+    check_sqlite_hosts(members, metadata)
     cluster = ClusterDirectory(directory)
     cluster.create_cluster(members, metadata)
     _print_cluster(cluster, as_json)

@@ -21,6 +21,7 @@ from refbank.deployment.topology import (
     DEFAULT_PORT,
     NodeSpec,
     check_members,
+    check_sqlite_hosts,
     create_member,
     get_host,
     is_loopback_host,
@@ -80,9 +81,7 @@ def _plan_member(
         raise InvalidInputError(
             f"host={spec.host!r}: either all nodes of a cluster listen on loopback, or none does"
         )
-    storage_hosts = {get_host(m) for m in [*others, member] if m.group is not None}
-    if description.metadata == "sqlite" and len(storage_hosts) > 1:
-        raise InvalidInputError("the sqlite metadata store requires all storage nodes on one host")
+    check_sqlite_hosts([*others, member], description.metadata)
     return member
 
 

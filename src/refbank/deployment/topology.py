@@ -160,3 +160,9 @@ def check_members(members: Sequence[Member]) -> None:
         )
     if not any(member.scoring for member in members):
         raise InvalidInputError("the cluster has no node with scoring=true")
+
+
+def check_sqlite_hosts(members: Sequence[Member], metadata: MetadataKind) -> None:
+    hosts = {get_host(member) for member in members if member.group is not None or member.is_spare}
+    if metadata == "sqlite" and len(hosts) > 1:
+        raise InvalidInputError("metadata=sqlite requires all storage nodes and spares on one host")

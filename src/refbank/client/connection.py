@@ -78,6 +78,9 @@ class Connection:
             checked_at = time.monotonic()
             await asyncio.sleep(min(checked_at - started_at, _MAX_PROBE_INTERVAL_SECONDS))
 
+    def get_last_answering_url(self) -> str | None:
+        return max(self._answered_at, key=self._answered_at.__getitem__, default=None)
+
     async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
         """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
         if part_type not in self._group_urls:
@@ -94,6 +97,7 @@ class Connection:
         *,
         preferred_urls: Collection[str] = (),
         first_url: str | None = None,
+        is_live_part: bool = False,
         **options: Any,
     ) -> tuple[Mapping[str, str], bytes]:
         """Return the first answer's headers and body.
@@ -101,7 +105,8 @@ class Connection:
         Only `preferred_urls` are tried while one is reachable. `first_url` only changes the order.
         """
         preferred = [url for url in self.endpoints if url in preferred_urls]
-        silence_seconds = _UPLOAD_SILENCE_SECONDS if "chunks" in options else _SILENCE_SECONDS
+        is_upload = "chunks" in options and not is_live_part
+        silence_seconds = _UPLOAD_SILENCE_SECONDS if is_upload else _SILENCE_SECONDS
 
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_unreachable, preferred))

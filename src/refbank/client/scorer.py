@@ -86,6 +86,8 @@ class Scorer:
         ):
             self._route_url = connection.health.sort_urls(connection.endpoints)[0]
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
+        if connection.health.is_unreachable(self._route_url):
+            self._route_url = connection.get_last_answering_url()
         self._route = msgspec.json.decode(body, type=Route)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
@@ -127,6 +129,8 @@ class Scorer:
             headers, body = await self._connection.request_once(
                 "POST",
                 format_path(self._part_type, "scores"),
+                first_url=self._connection.get_last_answering_url(),
+                is_live_part=len(patches) < 2 * PATCHES_PER_PART,
                 query=parameters,
                 chunks=chunks,
             )

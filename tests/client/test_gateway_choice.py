@@ -1,0 +1,47 @@
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import numpy as np
+
+from refbank.client.connection import Connection
+from refbank.client.scorer import Scorer
+from refbank.protocol.messages import PartType, Replica, Route
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.transport import NodeUnreachableError
+
+PART_TYPE = PartType(
+    name="door",
+    dimension=4,
+    capacity=9,
+    shard_count=1,
+    epsilon=0.01,
+    group="main",
+    extractor_id=None,
+)
+REPLICA = Replica(url="http://replica", site="main", version=1, shards=(0,))
+ROUTE = Route(part_type=PART_TYPE, version=1, digest="d", replicas=(REPLICA,))
+RESULT = ScoreResult(1, "d", np.ones(1), np.zeros(1, np.int64))
+
+
+def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable():
+    requested_urls = []
+
+    @contextlib.asynccontextmanager
+    async def open_response(url, method, path, **_):
+        requested_urls.append(url)
+        body = msgspec.json.encode(ROUTE) if method == "GET" else RESULT.encode_body()
+        yield SimpleNamespace(headers=RESULT.encode_headers(), read=AsyncMock(return_value=body))
+
+    async def score_part():
+        connection = Connection([f"http://node-{index}" for index in range(100)], "token", None)
+        connection.transport.open_response = open_response
+        connection.transport.exchange_frames = AsyncMock(side_effect=NodeUnreachableError("down"))
+        scorer = Scorer(connection, "door", None)
+        return await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 30, None)
+
+    assert asyncio.run(score_part()).distances.tolist() == [1.0]
+    route_url, gateway_url = requested_urls[:2]
+    assert gateway_url == route_url

@@ -260,11 +260,23 @@ def _prefetch_cell(part: StructPointer, cell_index: int, next_cell_index: int) -
     prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)
 
 
+@compile_inline
+def _is_large_cell(part: StructPointer, cell_index: int) -> bool:
+    leaf_count = part.segments[0].chunks[cell_index].leaf_count
+    return bool(
+        part.partition.cells[cell_index].stage_count > 1 and leaf_count >= MIN_DEFERRED_LEAVES
+    )
+
+
 @compile_function
 def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> None:
     """Search every cell that has members, and clear its member bits."""
     workspace, word_count = search.workspace, (search.patch_count + 63) >> 6
-    active_cells = workspace.active_cells
+    active_cells, is_partial = (
+        workspace.active_cells,
+        search.is_seed_only != 0 or search.sufficient_distance > 0,
+    )
+    may_defer = round_index == NEAREST_ROUND and not is_partial
     for part_index in range(search.part_count):
         part, active_count = search.parts[part_index], 0
         partition = part.partition
@@ -275,13 +287,12 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
         for position in range(active_count):
             cell_index, member_count = active_cells[position], int64(0)
             words = members + cell_index * MEMBER_WORDS
-            # A large cell of high rank is mostly read in full, so the two rounds share one read.
-            later_words = words + search.column_count * MEMBER_WORDS
+            # A cell that a later round reads mostly in full is only seeded, so both share one read.
+            # With separators, that is the last round; otherwise, the containing round.
+            later_words = words + (0 if part.has_separators else search.column_count * MEMBER_WORDS)
             is_deferred = (
-                round_index == NEAREST_ROUND
-                and partition.cells[cell_index].stage_count > 1
-                and part.segments[0].chunks[cell_index].leaf_count >= MIN_DEFERRED_LEAVES
-                and not (search.is_seed_only or search.sufficient_distance > 0)
+                may_defer
+                and (part.has_separators != 0 or _is_large_cell(part, cell_index))
                 and _has_members(later_words)
             )
             for word_index in range(word_count):

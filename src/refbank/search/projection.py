@@ -112,7 +112,7 @@ def find_largest_magnitude(values: Pointer, length: int) -> np.float32:
     return np.float32(reduce_maximum(magnitudes))
 
 
-@compile_function
+@compile_inline
 def quantize_values(
     values: Pointer, length: int, scale: np.float32, codes: Pointer
 ) -> tuple[np.float32, np.float32, np.float32]:

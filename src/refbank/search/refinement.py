@@ -23,7 +23,7 @@ from refbank.search.workspace import get_slot_stage
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
 PREFETCHED_ROWS = 4
-PREFETCHED_RESIDUALS = 48
+PREFETCHED_RESIDUALS = 24
 
 
 @compile_inline

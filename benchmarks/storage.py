@@ -251,6 +251,7 @@ def measure_compaction(profile: str = "clustered", row_count: int = 500_000) -> 
         if step in (1, 4, 10, 20, 40):
             vectors = index.get_vectors(index.get_row_ids())
             rebuilt, build_seconds = measure_cpu_seconds(ExactIndex.build, vectors)
+            index.search(sample_rows(40_000, 999))  # An update defers work to its first queries.
             parts = [mixture.sample_image(i % 10, 1000 + i) for i in range(15)]
             times = [[measure_cpu_seconds(i.search, p)[1] for i in (index, rebuilt)] for p in parts]
             with_deltas, with_base = 1000 * np.median(times, axis=0)

@@ -303,7 +303,9 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
                     query_index = 64 * word_index + find_first_bit(mask)
                     mask &= mask - 1
                     workspace.members[member_count] = query_index
-                    member_count += workspace.queries[query_index].bound >= 0
+                    query = workspace.queries[query_index]
+                    needs_rows = (search.is_seed_only == 0) | (query.row_id < 0)
+                    member_count += needs_rows & (query.bound >= 0)
             for index in range(min(member_count, TILE_ROWS)):
                 patch = search.patches + workspace.members[index] * search.dimension
                 prefetch_bytes(patch, 4 * search.dimension)

@@ -121,7 +121,7 @@ class Search:
         """
         self.find_nearest(is_seed_only=True)
         order = np.argsort(-self.get_distances(), kind="stable")
-        first, others = np.split(order, [max(2 * top_count, MIN_VERDICT_QUERIES)])
+        first, others = np.split(order, [max(3 * top_count, MIN_VERDICT_QUERIES)])
         self.find_nearest(first)
         threshold = float(np.sort(self.get_distances()[first])[-top_count])
         others = others[self.get_distances()[others] >= threshold]

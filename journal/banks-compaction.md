@@ -14,26 +14,37 @@ base of the same rows, medians of 15 parts timed alternately, one run on a loade
 I expected a cost proportional to the changes. On clustered, over a third of the cost at 25% comes
 with the first delta, so compacting early gains little. Removals alone cost 0 to 6%.
 
-**Threshold: 25%.** At 10% I estimate scoring 7% faster on average, for 2.5 times the compaction
+**Threshold: first 25%.** At 10% I estimate scoring 7% faster on average, for 2.5 times the compaction
 traffic. For an average part type with 3% changes an hour, that saves about 55 core-seconds an hour
 and costs 7 to 29 with five replicas, but more than it saves once plants hold replicas behind WAN
 links. I did not run the two thresholds against each other on a cluster.
 
-**One shard per version.** Shards age at the same rate and would all be due in the same version, so
-only the worst one gets a new base, unless another passes 100%.
+**In the draft, at first.** One shard built in 2.5 core-seconds, so a background compactor seemed to
+save 2 s. On a three-node cluster with 2M rows, a new base added about 15 s on clustered and 28 s on
+diffuse, and a new router about 50 s, which breaks the 60 s target in one version of 20.
 
-**Compaction stays in the draft.** I had planned a background compactor, when an index of 2M rows
-cost 200 core-seconds. One shard now builds in 2.5 core-seconds, and the version takes 7.3 to 8.8 s
-instead of 5.5 to 6.8 s. A background base would need its own protection from garbage collection and
-a handover between mergers, to save 2 s.
+| Option | Outcome |
+| --- | --- |
+| Publish the new layout as a version without contributions | Not built. Uploads wait for its staging and commit, every station recalibrates, and version numbers no longer follow contributions. |
+| Each replica compacts its own copy | Not built. It ships nothing, but costs every scoring node the indexing, and a router must be the same on all. |
+| Record the prepared layout in etcd, under a lease | Not built. It survives a restart, which saves 40 s of work, but adds a stored format and a second lease. |
+| Prepare and ship it, remember it in memory, and let the next draft adopt it | Chosen. The commit protocol is unchanged, and losing the record only repeats work. |
 
-I checked that again on a three-node cluster with two shards of 1M rows, on 8 loaded cores. A new
-base adds about 15 s on clustered and 28 s on diffuse, the slowest profile, so those versions took
-at most 33 s of the allowed 60 and 64 s of the allowed 300. A new router is the exception: one
-version of 4,000 clustered rows took 55 s (draft 41, replication 7, loading 6), so with 24
-contributions it would take about 65 s. On diffuse I did not reach one; the whole first draft with
-its distribution, which includes the same work, took 101 s. A background compactor would remove
-that overrun in one version of 20, and I left it unbuilt.
+Three things needed care. Collection protects a blob for one version, but a compaction spans several,
+so the writing node pauses collection and each receiver reserves the blobs. After a disaster recovery
+a vector ID can name another vector, so a draft adopts only the compaction of one of its ancestors.
+And a publication discards the compaction that it tried, so one that cannot be loaded delays one
+attempt and not all.
+
+The version with a new router now takes 19 s for 96,000 rows, where it took 55 s for 4,000.
+
+**The price** is that bases arrive one version later and start with a delta. I lowered the threshold
+to 20% so that the mean share of changes stays about the same at 3% a version. A draft that changes
+over a quarter of the bank still writes its own bases: every replica would otherwise index a delta of
+that size on one thread.
+
+**A false alarm.** With a later search, the first table showed 1.67 for a 2.5% delta on clustered. The
+updated index had deferred work to its first queries; after a warm-up it is 1.08.
 
 **Checkpoints.** A full snapshot every 16 versions would write 96 MB. Instead, the newest change sets
 are combined back to the first one that they outweigh, so the snapshot is rewritten only when the

@@ -24,3 +24,10 @@ async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Omit uvloop's error for a TLS read that was scheduled before its peer disconnected."""
+    is_tls_error = context["message"] == "Fatal error on SSL protocol"
+    if not (is_tls_error and str(context.get("exception")).endswith("the handler is closed")):
+        loop.default_exception_handler(context)

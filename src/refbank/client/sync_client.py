@@ -16,6 +16,7 @@ import msgspec
 import uvloop
 
 from refbank.client.async_client import AsyncClient
+from refbank.concurrency import log_loop_error
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 
@@ -53,6 +54,7 @@ def _run_event_loop(loop: asyncio.AbstractEventLoop, async_client: AsyncClient) 
             await asyncio.gather(*tasks, return_exceptions=True)
         await async_client.close()
 
+    loop.set_exception_handler(log_loop_error)
     loop.run_forever()
     loop.run_until_complete(cancel_calls())
     loop.close()

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import asyncio
 import logging
 from datetime import UTC, datetime
-from typing import Any
 
 import msgspec
 from aiohttp.http import HttpProcessingError
@@ -32,13 +30,6 @@ class JsonFormatter(logging.Formatter):
         elif record.exc_info:
             entry["traceback"] = self.formatException(record.exc_info)
         return msgspec.json.encode(entry).decode()
-
-
-def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """Omit uvloop's error for a TLS read that was scheduled before its peer disconnected."""
-    is_tls_error = context["message"] == "Fatal error on SSL protocol"
-    if not (is_tls_error and str(context.get("exception")).endswith("the handler is closed")):
-        loop.default_exception_handler(context)
 
 
 def configure_logging(node_id: str) -> None:

@@ -22,11 +22,12 @@ import uvloop
 from aiohttp import web
 from threadpoolctl import threadpool_limits
 
+from refbank.concurrency import log_loop_error
 from refbank.files import lock_directory
 from refbank.server.api.application import create_application
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.config import NodeConfig, read_node_config
-from refbank.server.logs import configure_logging, log_loop_error
+from refbank.server.logs import configure_logging
 from refbank.server.node import Node
 
 _DRAIN_SECONDS = 1.0

@@ -11,6 +11,7 @@ import numpy as np
 import uvloop
 
 from refbank.client.async_client import AsyncClient
+from refbank.concurrency import log_loop_error
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.scores import ScoreResult
 from refbank.testing.fleet.exactness import Answer
@@ -23,6 +24,7 @@ from refbank.vectors import Vectors
 
 _SAMPLED_PATCHES_PER_PART = 8
 _MAX_ERROR_COUNT = 5
+_START_INTERVAL_SECONDS = 0.025  # before the measurement; the stations' handshakes share one core
 
 
 @functools.cache
@@ -65,8 +67,11 @@ class _ScoringLoad:
     async def run_stations(self, station_indices: range) -> None:
         part_type_indices = assign_part_types(self._scenario).tolist()
         stations = [_StationState(index, part_type_indices[index], []) for index in station_indices]
+        asyncio.get_running_loop().set_exception_handler(log_loop_error)
         for station in stations:
             await self._start_station(station)
+            if self._run.get_seconds() < -1.0:
+                await asyncio.sleep(_START_INTERVAL_SECONDS)
         gc.freeze()
         await asyncio.gather(*map(self._run_station, stations))
         self.recording.encoded_parts = np.array(self._parts, PART_DTYPE).tobytes()

@@ -2,10 +2,15 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+from refbank.protocol.credentials import issue_credential
+from refbank.protocol.messages import Member
 from refbank.server.api import internal
 from refbank.server.cluster import keys
+from refbank.server.cluster.administration import revoke_credential
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate
+from refbank.server.cluster.coordinator import Coordinator
 from refbank.storage.metadata import Record
+from refbank.storage.sqlite_store import SqliteStore
 
 
 def test_revocation_is_durable_before_the_node_confirms_it(tmp_path, monkeypatch):
@@ -15,3 +20,23 @@ def test_revocation_is_durable_before_the_node_confirms_it(tmp_path, monkeypatch
     node = SimpleNamespace(catalog=Catalog(tmp_path / "catalog", []))
     asyncio.run(internal.InternalApi(node).update_catalog(None))
     assert Catalog(tmp_path / "catalog", []).revoked_ids == {"abc"}
+
+
+def test_revocation_reaches_a_node_that_lacks_an_earlier_change(tmp_path):
+    members = [Member(node_id="scorer", url="http://scorer")]
+    sender, receiver = (Catalog(tmp_path / name, members) for name in ("sender", "receiver"))
+    credential = issue_credential("secret", "admin", "admin").credential
+
+    async def call_peer(*_, message):
+        receiver.apply_update(message)
+
+    async def revoke_after_unannounced_change():
+        peers = SimpleNamespace(call_peer=call_peer, get_state=lambda _: True)
+        store = SqliteStore(tmp_path / "metadata.sqlite")
+        coordinator = Coordinator(sender, peers, store, store_has_quorum=True)
+        await coordinator.write_catalog({}, {keys.DEMANDS + "door": b"{}"}, recipients=[])
+        await revoke_credential(coordinator, credential.credential_id, credential)
+        await store.close()
+
+    asyncio.run(revoke_after_unannounced_change())
+    assert receiver.revoked_ids == {credential.credential_id}

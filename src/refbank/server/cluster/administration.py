@@ -107,4 +107,7 @@ async def revoke_credential(
     await coordinator.write_catalog(
         {}, {key: msgspec.json.encode(revoked), keys.REVOCATIONS + credential_id: b"true"}
     )
+    # A node ignores the changes alone if it lacks an earlier one, such as a commit that was
+    # announced only to its part type's nodes.
+    await coordinator.announce_changes((0, 0))
     return revoked

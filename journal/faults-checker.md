@@ -21,6 +21,18 @@ and every score: 662 versions and 61,554 scores took 50 s on one core. The price
 campaign says nothing about merge times at 2M rows, or about kernels that only large banks reach.
 Greedy selection runs on about 8 versions of each part type, because the certificate implies it.
 
+**Larger banks, still everything checked.** An index is trained from 1,024 rows, so the first 1,568
+faults ran on flat scans only. `--bank-scale` multiplies two capacities. Recomputing each certificate
+would then scan about 10^9 pairs a version, for hundreds of versions. Sampling versions would miss a
+wrong certificate that the next merge corrects. So the checker keeps each input's distance to its
+nearest other row, compares it with the added and removed rows, and rescans only the inputs whose
+nearest row may have left. All scores of a version share one scan. A run of 356 versions and 40,157
+scores at scale 30 is audited and checked within minutes. Only the greedy comparison is skipped.
+
+**An upgrade is a campaign option, not a fault.** Every process starts on the older release and gets
+the new one at its first restart. Any sequence of faults then runs on a mixed cluster, with old
+stations on new nodes and the reverse. `restart_in_turn` is the rolling upgrade.
+
 **Liveness is asserted during the fault,** not after it is undone. Five of the seven findings in
 [faults-findings.md](faults-findings.md) would have passed a check after healing.
 

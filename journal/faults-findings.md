@@ -64,13 +64,42 @@ fail every time.
 | 14 | The second run of the access check | A scoring node that crashed just after a revocation, and restarted alone, accepted the token | It confirmed the update before saving its catalog | It saves a revocation first | `tests/server/test_revocations.py` |
 
 Both had passed before: 13 with etcd, and 14 by winning the race. After the first seven fixes, the
-campaigns injected 1,568 faults on one machine and 126 on separate ones, the
-[final runs](../docs/promises.md#results) included. Two runs failed, with findings 9 and 13. The logs
-of the earlier campaigns were not kept, so their faults are not counted.
+campaigns injected 1,568 faults on one machine and 126 on separate ones before release 0.1.0. Two runs
+failed, with findings 9 and 13. The logs of the earlier campaigns were not kept, so their faults are
+not counted.
 
-On separate machines, a part type went unscored for up to 25 s. Power losses of all nodes came as
-little as 8 s apart there, but I did not match the gaps to the faults. uvloop still logs an
-occasional "Fatal error on SSL protocol" for a closed connection.
+## Findings for release 0.2.0
+
+| # | Found by | What happened | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 15 | `replace_partitioned_node`, seed 4040, and `kill_all_during_replacement`, seed 4041 | The status showed 5 admitted voters. Killing two stopped publishing for 180 s | For up to 4 s after the swap, the spare's new roles were combined with the state that it had sent as a spare | `NodeState.has_role` | Those faults, and `tests/server/test_peers.py` |
+| 16 | A partition on separate machines | One plant's parts were refused after 8 s; the other scored after 4 s | Inferred from the code: without a reachable replica, a part tried random endpoints as gateways, and waited 3.3 s for each silent one | It goes to the endpoint that last answered, and waits 1 s | `tests/client/test_gateway_choice.py` |
+| 17 | The access check; then 1 of 6 aimed tries | Like 14 | The scoring node lacked a commit that only its part type's nodes had been told of, so it ignored the later changes, and confirmed them | A revocation sends the whole catalog | `tests/server/test_revocations.py` |
+| 18 | `pause_all`, seed 4010 | An almost idle cluster refused a part as overloaded | Inferred: the pause counted as search time | One search can only triple the estimate | |
+| 19 | Input of magnitude 1e-39 | A distance of 4.9e-40 was off by 1.1e-6 (P3) | Results are float32, and that one is subnormal | None; the promises now exclude it | |
+
+With 3 of 5 nodes paused, the fix of 16 cut the median wait of a client without a replica from about
+5.4 s to 3.5 s. The longest stayed at 6 s.
+
+### The scoring gaps of 25 s
+
+Before 0.1.0, a part type went unscored for up to 25 s on separate machines. That history was not
+kept, so I repeated the suspected sequences one at a time, and recorded the refusals too.
+
+| Sequence, on five 2-core machines | Longest gap | Cause |
+| --- | --- | --- |
+| All lose power, and start 2 s later | 6.8 s | The start takes 2.5 s, and the client's backoff and route refresh up to 2.3 s |
+| Three such losses 8 s apart, 4 s each | 15.4 s | The nodes served for under 2 s in between. A client that misses that joins two gaps; missing both gives 23 s |
+| All lose power with disks limited to 30 operations a second for 29 s | 31.9 s | No node opened its port until the limit ended |
+| All paused for 12 s, or cut off from the clients for 15 s | 12.6 s, 16.6 s | The fault itself |
+
+So either of two overlaps of faults explains 25 s, and in both no node could answer for most of that
+time. Wrong guesses: stale pooled connections, and the 16 s for which a client avoids a silent node.
+A shorter backoff would save a second or two, and have the whole fleet retry faster against nodes
+that are starting; it stays. The only avoidable gap was finding 16.
+
+A node that is stopping can log tracebacks for its unfinished transfers, and a client an occasional
+"Fatal error on SSL protocol" from uvloop.
 
 ## Promises in the manuals, beyond P1 to P5
 

@@ -77,4 +77,5 @@ The freeze matters more than the pause, because the interpreter scans every modu
 Hiding the certificates was rejected: a client without `ca_certificate` needs them.
 
 One patch takes 0.05 ms to search. The rest of its 1.2 ms is the request's way through both event loops
-and the scoring thread, which a whole part pays only once.
+and the scoring thread, which a whole part pays only once. An hour later the same call took 3 ms, and
+so did 0.1.0: medians of 2.7-2.9 ms against 3.0-3.2 in three alternating runs. The host decides this figure.

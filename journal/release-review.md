@@ -93,6 +93,9 @@ The suite ran with every dependency at its lower bound. Four bounds were false.
   none was misread or crashed, and each rejection names the line or the field.
 - The first stored-data fixture omitted etcd's directory, which holds peer addresses and a 64 MB log.
   A second one has three members on fixed ports; their logs are mostly zeros, so it takes 61 kB.
+- No fixture has an index with separators or hyperplanes, which need 50,000 rows.
+- A test run left 8.6 GB of temporary files, mostly etcd's preallocated logs. Now a passed test's
+  directory is deleted, and the peak with two workers is 1.8 GB.
 
 ## Following the README
 

@@ -78,3 +78,19 @@ I also simulated clients that split a part over 2 or all 5 nodes (p99 121 and 13
 choice of the shortest queue (120 ms). Even with a quarter of the splitting overhead, the best
 policy gave 93 ms. So with lines of 6 cameras on 20 cores at 70%, the p99 is at least 1.5 searches,
 and about 2 in practice. Only a search of under 50 ms can hold 100 ms there.
+
+## With a real, slow search
+
+`cluster_scoring.py` on 2M `overlapping` rows and 20 server cores of that Zen 3 (AVX2), alternately.
+The newer commit also has a faster search, so compare each failure with the p99 above it.
+
+| | 0.1.0 | 1da685b |
+| --- | --- | --- |
+| One thread, parts/s | 7.2, 7.4, 6.7 | 16.8, 19.9, 18.9 |
+| Parts per core-second at 70%, and at the peak | 4.1, 4.2, 4.3; 4.6, 4.3, 4.2 | 10.0, 10.5, 9.4; 11.1, 12.7, 11.6 |
+| p99 at 70% | 602, 549, 556 | 216, 224, 231 |
+| Paused, worst 10 s | 1,422, 1,398, 1,414 | 329, 289, 316 |
+| Killed, worst 10 s | 701, 681, 930 (1 refused) | 273, 525 (2 refused), 211 |
+
+Those runs cut a search into slices of at most 30 ms, mostly four, and a part cost 15% more at 70%
+than at the peak, where it has one or two. A third slice now needs a search of 120 ms.

@@ -63,7 +63,7 @@ def test_slices_run_on_the_scoring_threads():
 
 @pytest.mark.parametrize("top_count", [None, 5])
 def test_concurrent_split_searches_are_exact(top_count, monkeypatch):
-    monkeypatch.setattr(executor, "_SLICE_SECONDS", 1e-9)
+    monkeypatch.setattr(executor, "_MAX_UNSPLIT_SECONDS", 0.0)
     indexes = [ExactIndex.build(np.random.default_rng(1).random((5000, 16), np.float32))]
     queue = executor.ScoringExecutor(3)
 

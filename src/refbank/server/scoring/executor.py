@@ -18,7 +18,8 @@ from refbank.vectors import Distances, VectorIds, Vectors
 # A probe reports a full queue early, so that a part is seldom refused after it has been sent.
 _PROBE_MARGIN_SECONDS = 0.05
 _LOOP_ITERATIONS_PER_REQUEST = 8
-_SLICE_SECONDS = 0.03  # a longer search is split
+_MAX_UNSPLIT_SECONDS = 0.03
+_SLICE_SECONDS = 0.04  # the shortest of more than two slices
 _MAX_SAMPLE_RATIO = 3.0  # to the estimate; a slower search was probably stalled
 _INITIAL_SECONDS_PER_PATCH = 2e-5
 _UTILIZATION_WINDOW_SECONDS = 1.0
@@ -71,11 +72,12 @@ class ScoringExecutor:
 
         The verdict mode would queue again for each of its phases.
         """
-        if self._congestion.is_overloaded(time.monotonic()):
+        is_overloaded = self._congestion.is_overloaded(time.monotonic())
+        if is_overloaded or estimated_seconds <= _MAX_UNSPLIT_SECONDS:
             return 1
         idle_count = self.thread_count - self._slice_count
         limit = min(max(idle_count, 2 if top_count is None else 1), self.thread_count)
-        return min(int(estimated_seconds / _SLICE_SECONDS) + 1, limit)
+        return min(max(int(estimated_seconds / _SLICE_SECONDS), 2), limit)
 
     async def search_patches(
         self,

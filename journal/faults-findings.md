@@ -73,7 +73,7 @@ not counted.
 | # | Found by | What happened | Cause | Fix | Regression test |
 | --- | --- | --- | --- | --- | --- |
 | 15 | `replace_partitioned_node`, seed 4040, and `kill_all_during_replacement`, seed 4041 | The status showed 5 admitted voters. Killing two stopped publishing for 180 s | For up to 4 s after the swap, the spare's new roles were combined with the state that it had sent as a spare | `NodeState.has_role` | Those faults, and `tests/server/test_peers.py` |
-| 16 | A partition on separate machines | One plant's parts were refused after 8 s; the other scored after 4 s | Inferred from the code: without a reachable replica, a part tried random endpoints as gateways, and waited 3.3 s for each silent one | It goes to the endpoint that last answered, and waits 1 s | `tests/client/test_gateway_choice.py` |
+| 16 | A partition on separate machines | One plant's parts were refused after 8 s; the other scored after 4 s | Inferred from the code: without a reachable replica, a part tried random endpoints as gateways, and waited 3.3 s for each silent one | It goes to the endpoint that last answered, and waits 1 s | `tests/client/test_endpoint_choice.py` |
 | 17 | The access check; then 1 of 6 aimed tries | Like 14 | The scoring node lacked a commit that only its part type's nodes had been told of, so it ignored the later changes, and confirmed them | A revocation sends the whole catalog | `tests/server/test_revocations.py` |
 | 18 | `pause_all`, seed 4010 | An almost idle cluster refused a part as overloaded | Inferred: the pause counted as search time | One search can only triple the estimate | `tests/server/test_scoring_queue.py` |
 | 19 | Input of magnitude 1e-39 | A distance of 4.9e-40 was off by 1.1e-6 (P3) | Results are float32, and that one is subnormal | None; the promises now exclude it | |

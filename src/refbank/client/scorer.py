@@ -116,7 +116,9 @@ class Scorer:
             return await self._fan_out.score_patches(patches, query, excluded_ids)
         except UnavailableError as error:
             if not isinstance(error, OverloadedError):
-                self._route_url = None
+                # Not `sort_urls`, which prefers the nodes in use: without a reachable voter, a
+                # plant's nodes know only their own site's replicas.
+                self._route_url = random.choice(self._connection.endpoints)
             # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
             # versions that the replicas no longer hold.
             is_old = query.version is not None and type(error) is UnavailableError

@@ -8,6 +8,7 @@ import numpy as np
 
 from refbank.client.connection import Connection
 from refbank.client.scorer import Scorer
+from refbank.errors import UnavailableError
 from refbank.protocol.messages import PartType, Replica, Route
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
@@ -45,3 +46,24 @@ def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable
     assert asyncio.run(score_part()).distances.tolist() == [1.0]
     route_url, gateway_url = requested_urls[:2]
     assert gateway_url == route_url
+
+
+def test_unused_endpoint_is_asked_while_the_route_of_the_used_one_lacks_a_shard(monkeypatch):
+    monkeypatch.setattr("refbank.client.scorer._MIN_REFRESH_INTERVAL_SECONDS", 0.0)
+    body, requested_urls = msgspec.json.encode(msgspec.structs.replace(ROUTE, replicas=())), []
+
+    async def request_once(method, path, first_url):
+        requested_urls.append(first_url)
+        return {}, body
+
+    async def score_parts():
+        connection = Connection(["http://plant", "http://center"], "token", None)
+        connection.request_once = request_once
+        connection.health.record_utilization("http://plant", 0.0)
+        scorer = Scorer(connection, "door", None)
+        while len(requested_urls) < 200:
+            with contextlib.suppress(UnavailableError):
+                await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 0.001, None)
+
+    asyncio.run(score_parts())
+    assert requested_urls.count("http://center") > 40

@@ -17,6 +17,14 @@ I found three causes and removed them together, so I have no separate figures. A
 acknowledged contribution must get its receipt also under overload, and that needs the digest.
 A longer backoff alone still sends hundreds of megabytes a second with 500 waiting stations.
 
-**Not measured.** The run ends after 7 minutes. The flood's first 202 contributions were published
-within 4 minutes; the next 264 were still being merged after 206 s. It uses 8 concurrent uploaders,
-not 720.
+**To the end.** The first run stopped after 7 minutes and 466 uploads, at 60 GB of disk, which I
+suspected to be waste. It was not: three copies of 12.2 GB of contributions, the other part type's
+5.6 GB, and 2.4 GB of bases for each retained version. Task outputs and checkpoints add under 1 GB.
+Dropping the bases of the two older retained versions would save a fifth at the peak, but a replica
+that is cut off falls back on them, so they stay. docs/storage.md has the complete runs; for the one
+on one machine, I hard-linked the nodes' equal blobs.
+
+On separate machines, I added a second client with 48 parts/s and its own link, to separate the flood
+from the network. Its p99 for each minute was 164 to 497 ms during the flood, with one refusal, and
+297 ms in the minute after it, so that network could not resolve the question. Neither run had 720
+concurrent uploaders.

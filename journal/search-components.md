@@ -57,6 +57,7 @@ cell's supports. That cell held 3 leaves of 600,000 rows.
 | Component cells and separators (d715c29) | 0.57M scans, 1.2 G multiply-adds, 27,000 projections; memory 1.29x to 1.21x | See the last section |
 | Refinement prefetches in its own loop, 512 candidates at a time (53d5587) | | 0.97x; `clustered` 0.97x |
 | A second set of sites; normals read once per component, in blocks of 16 (39002f8) | Refinements 370,000 to 291,000 | 0.93x; verdict mode 0.87x |
+| A patch only seeds its own cell at first, so each cell is read once | 83 MB of codes instead of 134 MB; 15% more projections, 10% more scans | 0.98x; 0.96x on a loaded machine |
 
 The second sites repair a side effect. Whitening amplifies a defect, so a defective patch usually
 started in a wrong cell, with a loose bound. With the answers as bounds, refinements would fall to
@@ -75,6 +76,8 @@ ask the home shard first, so they do not do this.
 | Change | Result |
 | --- | --- |
 | One sweep over the cells, widest first, in which a patch joins later cells once its own is done | 124 MB instead of 134 MB, but 1.03x |
+| Normals orthogonal to the box axes, so that the gap adds to the box distance | 42% more projections and the same scans: 1.09x |
+| Testing the separator again when the cell's turn comes | 7% fewer projections, 0.99x |
 | Touching each leaf's page when it is queued | 1.00x, though random 2.5 KB reads rose from 15 to 19 GB/s in isolation |
 | Twice the prefetch distance; prefetches to L2 | 1.02x; 1.04x |
 | Higher ranks (a panel must gain 8%, not 20%) | Slower on all four variations that it changed |

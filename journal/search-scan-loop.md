@@ -46,6 +46,8 @@ the batch lost 8% pointed to the real cost: the ends of the short loops of the l
 | A shard's planes get anchors in the other shards' regions (4116bb5) | Two tile shards: 2.32M scans instead of 2.91M, 0.92x; verdict mode 1.07x; 0.004x more memory |
 | Four times as many such anchors | 2.29M scans, 0.96x: dropped |
 | Stages are prefetched from 3, 8 and 32 visitors on (274d0c1) | Verdict mode on `diffuse` 0.87x |
+| The verdict mode seeds a patch in one cell, and starts with 15 patches | Two tile shards: 0.93x for the first, 0.85x for both |
+| Quantization inlined; refinement prefetches 24 rows ahead | `clustered` 0.98x |
 | Twice the k-means clusters on tile | 12% fewer scans, but four times the table: dropped |
 | Each cluster split into core and shell, at an equal table | 4% more scans: dropped |
 | Uniform or sharper k-means seeding | The same scans: dropped |

@@ -54,7 +54,7 @@ cell's supports. That cell held 3 leaves of 600,000 rows.
 
 | Change | Work | Time |
 | --- | --- | --- |
-| Component cells and separators (d715c29) | 0.57M scans, 1.2 G multiply-adds, 27,000 projections; memory 1.29x to 1.21x | See the last section |
+| Component cells and separators (d715c29) | 0.57M scans, 1.2 G multiply-adds, 27,000 projections; memory 1.29x to 1.21x | About 0.55x; all four give 0.48x |
 | Refinement prefetches in its own loop, 512 candidates at a time (53d5587) | | 0.97x; `clustered` 0.97x |
 | A second set of sites; normals read once per component, in blocks of 16 (39002f8) | Refinements 370,000 to 291,000 | 0.93x; verdict mode 0.87x |
 | A patch only seeds its own cell at first, so each cell is read once | 83 MB of codes instead of 134 MB; 15% more projections, 10% more scans | 0.98x; 0.96x on a loaded machine |

@@ -57,3 +57,50 @@ the batch lost 8% pointed to the real cost: the ends of the short loops of the l
 
 The anchors' arrays have a new name. Release 0.1.0 would take an anchor for a group, so it must see
 no planes at all; it then searches by boxes, exactly.
+
+## All changes of both entries together
+
+Against 0.1.0 at a1138fb, on 2M rows (unprunable: 0.5M):
+
+| | `clustered` | `overlapping` | `isotropic` | `diffuse` | tile | tile, two shards | unprunable |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All distances | 0.96x | 0.48x | 0.98x | 0.88x | 0.92x | 0.82x | 1.00x |
+| Verdict mode | 1.04x | 0.51x | 1.11x | 0.82x | 0.92x | 0.88x | |
+
+Building `overlapping` took 24 s instead of 35 s. The anchors raised two tile shards from 6 s to 9 s
+in the same run, and their memory from 1.30x to 1.31x.
+
+The load moves the speedups, since the search waits for memory and the flat scan does not. The
+table in docs/search.md was measured while a flat scan took 7.0-7.7 s. The same banks, two small
+changes earlier and with flat scans of 5.7-6.1 s, gave (raw / merged): `clustered` 1,106x / 1,264x,
+`overlapping` 187x / 164x, `isotropic` 125x / 114x and tile 34x / 30x. A merged `overlapping` bank of
+another seed gave 194x at c5ceeef.
+
+## Limits
+
+- **Merged `overlapping` misses 200x by 14%.** Deltas and removed rows add 25% to the scans, because
+  a cell's few added rows have wide boxes. Profile of the raw bank: scans 34%, projections 15%,
+  refinement 14%, leaf boxes 8%, slots 7%, separators 7%, verification 5%. The 40 defective patches
+  cost nearly as much as the other 760: no separator prunes for them, and they refine 550,000 rows
+  of three cache lines each.
+- **`isotropic` misses 150x.** Scans take 85%, and nothing prunes inside a component. On a quiet core,
+  a part takes 39 ms; reading its codes alone takes 19 ms and its multiplications 26 ms. With 16
+  patches in every cell, the ideal mix of both, 8.2 G multiply-adds take 32 ms. Interleaving popular
+  and rare cells could thus gain about 10%, and was not built.
+- **Merged tile misses 30x by up to 10%.** Scans take 67%, half of it in the tests that the first
+  table shows to be irreducible in floating point; anchors, seeds and refinement take 6% each. A
+  plane towards the patch itself would leave 6% of the rows instead of 29%, but finding its support
+  is the scan. Added segments have no planes; they held 4% of a merged bank's rows.
+- **The verdict mode is 3.4 to 5.1 times faster on tile and `diffuse`, not always 5.** Its few exact
+  patches are the ones that prune least. They read 277 of the 551 MB on `diffuse` and 81 of the 86 MB
+  on tile, so it waits for memory: scans take 76% and 50%.
+- **Unprunable data misses 6x.** It runs at 80-90% of the int8 peak, which is about 5.5 times the flat
+  scan's rate. By the distribution of the partial sums, an exit after 224 axes would save 10% and
+  change the stored layout. Winograd's or Strassen's sums need 7-bit codes. Neither was built.
+- **AVX2 is 3 times slower on tile** (0.98x of 0.1.0). One VNNI instruction takes six there. Adding
+  products in 16 bits first would make that five, by count.
+- **`clustered` has a flat profile**: scans 26%, seeds 15%, verification 11%, refinement 10%. Each
+  earlier prefetch only moved the wait.
+
+A brute-force check on a GPU was planned, but no GPU was available. `benchmarks/search_exactness.py`
+checked the final kernels at 2M rows on the CPU.

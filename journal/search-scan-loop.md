@@ -68,13 +68,15 @@ Against 0.1.0 at a1138fb, on 2M rows (unprunable: 0.5M):
 | Verdict mode | 1.04x | 0.51x | 1.11x | 0.82x | 0.92x | 0.88x | |
 
 Building `overlapping` took 24 s instead of 35 s. The anchors raised two tile shards from 6 s to 9 s
-in the same run, and their memory from 1.30x to 1.31x.
+in the same run, and their memory from 1.30x to 1.31x. Merging 1M vectors took 87 s instead of
+112 s on `overlapping`, and 56 s instead of 52 s on `clustered` (one run each, side by side).
 
 The load moves the speedups, since the search waits for memory and the flat scan does not. The
 table in docs/search.md was measured while a flat scan took 7.0-7.7 s. The same banks, two small
 changes earlier and with flat scans of 5.7-6.1 s, gave (raw / merged): `clustered` 1,106x / 1,264x,
 `overlapping` 187x / 164x, `isotropic` 125x / 114x and tile 34x / 30x. A merged `overlapping` bank of
-another seed gave 194x at c5ceeef.
+another seed gave 194x at c5ceeef. Fresh seeds on the final code gave 933x on raw `clustered` (5.8 ms,
+while the core read 12 GB/s) and 204x on raw `overlapping` (26 ms).
 
 ## Limits
 
@@ -99,8 +101,8 @@ another seed gave 194x at c5ceeef.
   change the stored layout. Winograd's or Strassen's sums need 7-bit codes. Neither was built.
 - **AVX2 is 3 times slower on tile** (0.98x of 0.1.0). One VNNI instruction takes six there. Adding
   products in 16 bits first would make that five, by count.
-- **`clustered` has a flat profile**: scans 26%, seeds 15%, verification 11%, refinement 10%. Each
-  earlier prefetch only moved the wait.
+- **Raw `clustered` falls up to 7% short of 1,000x when memory is contended.** Its profile is flat:
+  scans 26%, seeds 15%, verification 11%, refinement 10%. Prefetching earlier gained nothing.
 
 A brute-force check on a GPU was planned, but no GPU was available. `benchmarks/search_exactness.py`
 checked the final kernels at 2M rows on the CPU.

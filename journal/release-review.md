@@ -109,7 +109,10 @@ As an unprivileged user in a fresh clone, with Debian 12's Python and neither et
 | `make test` | 2 | 835 passed in 19.6 minutes; 4 fault campaigns skipped, without root or `nft` on `PATH` |
 | The wheel, or the git URL, installed outside the checkout | 1 | 30 and 32 s; then the README's commands and Python example run in 34 s |
 
-The Python example ended with a warning that a recalibration had failed, although only closing the
+Repeated for 0.2.0 on 2 cores: the demo passed in 100 s, 892 tests passed in 25.5 minutes with the
+same 4 skipped, and both installations ran the README's commands and example.
+
+In the first run, the Python example ended with a warning that a recalibration had failed, although only closing the
 station had interrupted it. That warning is gone.
 
 Known weakness: a fault campaign's sandbox outlives an interrupted pytest. Killing it while a disk

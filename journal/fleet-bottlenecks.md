@@ -7,8 +7,9 @@ were scarce, so each figure is from one run, and several changes often share a r
 | --- | --- | --- | --- | --- |
 | First run: 45 storage machines of 4 cores, 12 load machines | 48 ms | 240 ms | 28.7 | 422 s |
 | Second run: 30 storage machines of 5 or 8 cores, 20 load machines | 25 ms | 78 ms | 20.9 | 181 s |
+| Third run: groups of 5 instead of 3, and the changes of sections 6 and 7 | 27 ms | 62 ms | 20.3 | 169 s |
 
-Neither run refused a part. Search changes cut the scoring nodes from 20.8 to 15.8 cores; the rest
+No run refused a part. In the second, search changes cut the scoring nodes from 20.8 to 15.8 cores; the rest
 came from cheaper merges and fewer storage nodes, which use about 0.05 cores each when idle.
 
 ## 1. Placement
@@ -85,9 +86,25 @@ configuration prefers P-384. That choice belongs to the administrator, and a fix
 exclude post-quantum ones. Session tickets do not survive a station's restart, and TLS 1.3 repeats
 the key exchange anyway; disabling them saved only 3%.
 
+## 7. The event loop, and copies
+
+A faster search made a node's event loop its limit, which placement did not count; see
+[placement](fleet-placement.md). The busiest part type now has 8 replicas instead of 5. Its burst took
+169 s: 22 s until the last uploads were in the tree, 57 s at the root instead of 102, 37 s to copy the
+rewritten bank to four nodes instead of two, and 53 s to the replicas. So copying is now the larger half.
+
+## 8. The simulator again
+
+With 8 load machines, 8 scoring machines served 1,354 and 1,535 of 1,633 parts/s, and 945 of 1,919:
+3.2 times the rate of two machines at best. The simulator's own delay had a p99 of 0.6 to 1 s. With 17
+load machines it was 5 to 13 ms, and the same nodes served 1,633 and 1,791. The host also took a third
+of one scoring machine's time in the first of those runs, and almost none in the last.
+
 ## What is left
 
-- At the peak, a 4-core machine spends about 11 ms on a part in refbank and 6 ms in the network.
-- `overlapping` takes over 200 ms of CPU a part on these machines, several times its figure on one
-  idle machine. Reading both shards in one pass did not change that (9.6, then 10.4 cores for 48
-  parts/s). I did not find the cause; shared hosts and splitting a search over threads are candidates.
+- At the peak, a 4-core machine spends about 8 ms on a part in refbank and 4 ms in the network.
+- Hundreds of stations that send their first part without a pause still get refusals.
+- `overlapping` fell from 10.4 to 3.0 cores for 48 parts/s with the new search. That is still 56 ms a
+  part on the scoring nodes, well above its figure on one idle core.
+- A compaction does not check for disk space first. Three at once filled a group's disks; it backs off
+  and tries again.

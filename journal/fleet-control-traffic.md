@@ -24,6 +24,13 @@ second, and an upload ends the wait on the node that receives it. A poll reads o
 node's own group. Only voters reread the catalog. Load reports are limited to 10 a second. I measured
 these four only together with the tree; the figures are in [the fleet's page](../docs/fleet.md).
 
+## The last load that grew
+
+A voter still sent 41 kB/s among 40 nodes and 59 among 200. Each copy of each part type ran a complete
+repair once a minute, with two etcd transactions: 3 a second, then 17. The copies now share a budget of
+1.5 repairs a second, and the figures are 49 and 51 kB/s; I did not find out why the first rose. The
+cost: in the large cluster, a deleted blob can go unnoticed for 6 minutes instead of 1.
+
 ## What I got wrong
 
 - **A voter's failure hid the cluster.** A node dropped all relayed states when its relay timed out,

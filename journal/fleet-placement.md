@@ -81,6 +81,9 @@ sets of names, and removed one node at a time until the plan converged:
 | Also: loaded replicas that are still worth having come first (2 shards, 28 losses) | 84 to 111 | 0 to 12, typically 4 |
 | **Also: no replica for less than 8% of a node, instead of 5%** | 92 to 111 | 0 to 14, typically 3; up to 3 fewer replicas |
 
+In the full fleet, the busiest part types then had 8, 4 and 3 replicas. Destroying a machine refused no
+part, and the worst 10 s had a p99 of 98 ms instead of 205. That run also had the longer queues.
+
 ## A rolling restart copied every bank
 
 A stopping node left the plan, so others began to download its banks, 2.5 GB each, while it needed

@@ -24,6 +24,9 @@ path of a node with an empty disk. A wrong suspicion therefore costs the spare, 
 - The delay counts only while the voters have a quorum. Otherwise the slowest machine to boot after a
   long power failure would be replaced at once.
 
+In the full fleet, with a delay of 60 s, the spare took over 71 s after a voter was destroyed, and had
+fetched its group's 24 GB and joined etcd 139 s later.
+
 ## What I got wrong
 
 The fault campaign found that for 1 to 4 s after the swap, the status combined the spare's new roles

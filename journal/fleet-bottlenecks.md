@@ -100,6 +100,10 @@ With 8 load machines, 8 scoring machines served 1,354 and 1,535 of 1,633 parts/s
 load machines it was 5 to 13 ms, and the same nodes served 1,633 and 1,791. The host also took a third
 of one scoring machine's time in the first of those runs, and almost none in the last.
 
+The first 200-node run with early connections failed likewise. Half of the load machines were not ready
+in time. On the others, 360 stations in each process connected as the measurement began, and 51 parts
+timed out. The simulator now spaces those first connections, and the scenario warms up for 60 s.
+
 ## What is left
 
 - At the peak, a 4-core machine spends about 8 ms on a part in refbank and 4 ms in the network.

@@ -77,6 +77,7 @@ not counted.
 | 17 | The access check; then 1 of 6 aimed tries | Like 14 | The scoring node lacked a commit that only its part type's nodes had been told of, so it ignored the later changes, and confirmed them | A revocation sends the whole catalog | `tests/server/test_revocations.py` |
 | 18 | `pause_all`, seed 4010 | An almost idle cluster refused a part as overloaded | Inferred: the pause counted as search time | One search can only triple the estimate | `tests/server/test_scoring_queue.py` |
 | 19 | Input of magnitude 1e-39 | A distance of 4.9e-40 was off by 1.1e-6 (P3) | Results are float32, and that one is subnormal | None; the promises now exclude it | |
+| 20 | The 24-node check, which 0.1.0 had passed | With all voters down, parts were refused for 60 s although their replicas were up (P5) | A plant's nodes then know only their own site. A client prefers the nodes that it has used 100 to 1, so it kept asking those for the route | After a refusal, it asks any endpoint | `tests/client/test_endpoint_choice.py` |
 
 With 3 of 5 nodes paused, the fix of 16 cut the median wait of a client without a replica from about
 5.4 s to 3.5 s. The longest stayed at 6 s.

@@ -125,6 +125,16 @@ A node that is stopping can log tracebacks for its unfinished transfers, and a c
 | Each role reaches only its endpoints; a revoked or edited token reaches none | A script: 460 requests to storage and scoring nodes, also after a crash and from empty disks. No file was readable by others, and no log held a secret |
 | The expected false-reject rate is at most the target | A script, on magnetic tile features: 0.87 ± 0.08% for 1% with 99 parts (150 calibrations, 4.7% of them above 3%), and 4.8 ± 0.2% for 5% with 199. A second run gave 1.09 ± 0.09% and 5.3 ± 0.25%; without ties, the expected rate equals the target |
 | A retracted defect does not return | A script: 8 variants with expiry, old disks, lost acknowledgements and offline syncs |
+| The search equals a float64 scan, with updates, bounds, exclusions, `top_count` and threads | A script, on fcdd75e: 56 banks of up to 250,000 rows and 24 to 700 dimensions, of 16 kinds that no benchmark generates. 26 were forced to use separators. Over 200 more passed on earlier commits |
+| Every instruction path returns the same bits | That script, on a9d5024: at least 7 banks on all three paths |
+| 0.1.0 and 0.2.0 read each other's indexes exactly | 33 of the 56 banks |
+| A cluster and its stations can be upgraded under load | Campaigns with `--previous-release` |
+| In an overload, a part is exact or gets `OverloadedError`, and memory stays flat | A script, on a9d5024: 157,000 tile rows at 4.5 times the served rate. Memory grew 5% in 20 s. The slowest refusal took 3.2 s, from a load process on busy cores |
+| Compaction changes no score; pinned and older versions stay exact; `verify` passes | That script: 13 versions with a new router and new bases |
+| With too little memory, banks keep fewer replicas | That script: 6 banks on 3, 2 and 1 nodes with a budget for 4 each |
+
+The access, retraction and 24-node scripts ran again on fcdd75e. The search is exact but far slower on
+values near 1e-20, probably from subnormal squares; I stopped three such banks after minutes.
 
 The scripts were not kept. Checked only by their authors: monitoring, the station's disk budget, the speed figures, and P4 and
 P5 at full bank size.

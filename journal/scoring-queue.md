@@ -94,3 +94,20 @@ The newer commit also has a faster search, so compare each failure with the p99 
 
 Those runs cut a search into slices of at most 30 ms, mostly four, and a part cost 15% more at 70%
 than at the peak, where it has one or two. A third slice now needs a search of 120 ms.
+
+## Limits
+
+These explain the misses in [docs/performance.md](../docs/performance.md).
+
+- **`overlapping` misses 100 ms.** With 20 busy virtual cores, a part costs 48 to 51 ms of CPU time,
+  against 28 to 34 ms for one thread on one index. Two shards, two slices and the shared host all add
+  to that; I did not measure them apart. The p99 is 3 such parts, where the simulation gives 2 at 70%
+  utilization. But 70% of the peak used 85% of the cores: an overloaded node stops splitting, and
+  serves 24 to 26 parts per core-second instead of 20 or 21. After a failure, the survivors ran at 96%,
+  so any slowdown of the host refuses parts. One of the two runs did; a fault campaign was running on
+  the machine's other cores around then. Not splitting a 40 ms search at all was not tried.
+- **Its memory is 1.35x.** The index takes 1.21x. The other 0.3 GB includes the interpreter with
+  Numba, each thread's workspace and the retained versions.
+- **Publication raises the `clustered` p99 by up to 1.83x**, to 97 ms. Merges run at the lowest
+  priority, but each replica indexes the delta on one of its two cores, and all do so at once. That
+  cause is inferred; staggering the replicas was not tried.

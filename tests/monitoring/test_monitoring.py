@@ -146,6 +146,7 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
     rules = (REPOSITORY / "deploy/alerts.yml").read_text()
     manual = (REPOSITORY / "docs/monitoring.md").read_text()
     names = {re.sub("_bucket$", "", key[0]) for key in samples}
+    names.add("refbank_problem")  # It has no sample while the cluster is healthy.
     assert set(re.findall(r"\brefbank_\w+", rules + manual)) - names == set()
     assert [name for name in re.findall(r"alert: (\w+)", rules) if name not in manual] == []
     paths = {key[1] for key in samples if key[0] == "refbank_requests_total"}
@@ -174,11 +175,14 @@ def test_a_lost_majority_shows_in_the_metrics_and_on_the_page(cluster, token, tm
         wait_until_exported(endpoint, token, expected | {("refbank_quorum",): 1})
         cluster.kill_node(2)
         expected = {("refbank_quorum",): 0, ("refbank_spare_storage_nodes", "main"): -1}
+        expected["refbank_problem", "group_without_majority", "main"] = 1
         samples = wait_until_exported(endpoint, token, expected)
         assert ("refbank_pending_contributions", "door") not in samples
         page = RenderedPage(endpoint, token, tmp_path)
         assert "No quorum: publishing waits" in page.texts
-        assert page.list_values("node-1") == page.list_values("node-2") == ["down"]
+        assert page.list_values("group_without_majority") == ["main"]
+        assert page.list_values("node_down") == ["node-1", "node-2"]
+        assert page.list_values("node-1")[-1] == page.list_values("node-2")[-1] == "down"
         assert page.list_values("Rows")[0] == "50 of 50"
     finally:
         for index in (1, 2):

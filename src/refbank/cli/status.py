@@ -15,6 +15,8 @@ from refbank.protocol.messages import NodeStatus, PartTypeStatus
 def _format_state(node: NodeStatus) -> str:
     if not node.live:
         return "down"
+    if not node.can_write:
+        return "cannot write"
     return "up" if node.admitted else "catching up"
 
 
@@ -29,12 +31,24 @@ def print_status(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the nodes, and each part type's version, backlog, replicas and load."""
+    """Show problems, the nodes, and each part type's version, backlog, replicas and load."""
     with open_client(config) as client:
         status = client.get_status(timeout_seconds=timeout_seconds)
     if as_json:
         print_json(status)
         return
+    if status.problems:
+        print_records(
+            {
+                "Problem": lambda p: p.kind,
+                "Subject": lambda p: p.subject,
+                "Details": lambda p: p.message,
+            },
+            status.problems,
+        )
+        print()
+    else:
+        print("Problems: none")
     print("Quorum: yes\n" if status.has_quorum else "Quorum: NO; publishing waits\n")
     print_records(
         {

@@ -122,6 +122,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     loaded_shards: dict[str, tuple[int, ...]]  # by part type
     cpu_seconds: float  # of the node and its child processes since the start
     resident_bytes: int
+    can_write: bool = True  # False while writes to its data disk fail or stall
 
 
 class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -137,10 +138,19 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     latency_p99_seconds: float | None  # recent, at the slowest replica
 
 
+class Problem(msgspec.Struct, frozen=True):
+    """A condition that needs an operator. Later releases may add kinds."""
+
+    kind: str
+    subject: str  # the node, group, part type or station that it concerns
+    message: str
+
+
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     has_quorum: bool
     nodes: tuple[NodeStatus, ...]
     part_types: tuple[PartTypeStatus, ...]
+    problems: tuple[Problem, ...] = ()
 
 
 class StationStatus(msgspec.Struct, frozen=True, kw_only=True):

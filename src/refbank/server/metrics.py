@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import math
 import time
-from collections import Counter as Tally
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -14,6 +13,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from refbank.protocol.messages import ClusterStatus, PartTypeStatus, StationStatus
+from refbank.server.problems import count_tolerated_failures, list_storage_groups
 
 # 0.1 s, the latency target, is a bucket boundary.
 _BUCKET_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60)
@@ -80,15 +80,19 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
     ):
         samples = [([node.member.node_id], getattr(node, field)) for node in status.nodes]
         yield _create_gauge(name, description, ["node"], samples)
-    groups = [(node.member.group, node.admitted) for node in status.nodes if node.member.group]
-    admitted_counts = Tally(group for group, is_admitted in groups if is_admitted)
+    yield _create_gauge(
+        "refbank_problem",
+        "1 for each problem that the status lists.",
+        ["kind", "subject"],
+        [([problem.kind, problem.subject], 1) for problem in status.problems],
+    )
     yield _create_gauge(
         "refbank_spare_storage_nodes",
         "Nodes of the storage group that can fail before it loses its majority.",
         ["group"],
         [
-            ([group], admitted_counts[group] - (size // 2 + 1))
-            for group, size in Tally(group for group, _ in groups).items()
+            ([group], count_tolerated_failures(nodes))
+            for group, nodes in list_storage_groups(status.nodes).items()
         ],
     )
     part_types = [([item.part_type.name], item) for item in status.part_types]

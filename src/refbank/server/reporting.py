@@ -6,17 +6,18 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 import psutil
 
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, PartTypeStatus
+from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, PartTypeStatus, Problem
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.tail import Tail
+from refbank.server.problems import list_problems
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
 
@@ -31,6 +32,7 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     loads: dict[str, ScoringLoad] = {}
     cpu_seconds: float = 0.0
     resident_bytes: int = 0
+    problems: tuple[Problem, ...] = ()
 
 
 def measure_processes() -> tuple[float, int]:
@@ -75,11 +77,23 @@ class Reporter:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
         self._rate_filter = _DemandFilter(keys.RATES, 1.1, _MIN_RATE_CHANGE)
+        self._problem_sources: list[Callable[[], Iterable[Problem]]] = []
+
+    def add_problem_source(self, list_own_problems: Callable[[], Iterable[Problem]]) -> None:
+        """Add this node's findings to every status. `list_own_problems` must not block."""
+        self._problem_sources.append(list_own_problems)
 
     async def create_report(self, *, with_processes: bool) -> NodeReport:
-        usage = await asyncio.to_thread(measure_processes) if with_processes else (0.0, 0)
         loads = self._scoring.statistics.summarize_loads()
-        return NodeReport(loads=loads, cpu_seconds=usage[0], resident_bytes=usage[1])
+        if not with_processes:
+            return NodeReport(loads=loads)
+        cpu_seconds, resident_bytes = await asyncio.to_thread(measure_processes)
+        return NodeReport(
+            loads=loads,
+            cpu_seconds=cpu_seconds,
+            resident_bytes=resident_bytes,
+            problems=tuple(problem for source in self._problem_sources for problem in source()),
+        )
 
     async def _gather_reports(self, *, with_processes: bool) -> dict[Member, NodeReport]:
         async def request_report(member: Member) -> NodeReport:
@@ -124,6 +138,7 @@ class Reporter:
                     loaded_shards={k: v.shards for k, v in state.loaded.items()} if state else {},
                     cpu_seconds=report.cpu_seconds,
                     resident_bytes=report.resident_bytes,
+                    can_write=state is None or state.can_write,
                 )
             )
         part_types = []
@@ -146,9 +161,11 @@ class Reporter:
                     latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),
                 )
             )
-        return ClusterStatus(
+        status = ClusterStatus(
             has_quorum=tails is not None, nodes=tuple(nodes), part_types=tuple(part_types)
         )
+        reported = [problem for report in reports.values() for problem in report.problems]
+        return msgspec.structs.replace(status, problems=list_problems(status, reported))
 
     async def publish_demands(self) -> None:
         """On one voting node: record each part type's cores and rate, if they have changed."""

@@ -184,6 +184,12 @@ function createNodeTable(nodes) {
   return createTable(["Node", "State", "Site", "Roles", "URL", "Shards", "Memory"], rows);
 }
 
+function createProblemTable(problems) {
+  if (problems.length === 0) return createElement("span", { class: "good" }, "None");
+  const rows = problems.map(({ kind, subject, message }) => [createFlagged(kind, true), subject, message]);
+  return createTable(["Problem", "Subject", "Details"], rows);
+}
+
 async function refreshPage() {
   const summary = document.getElementById("summary");
   try {
@@ -191,6 +197,7 @@ async function refreshPage() {
     const cards = await Promise.all(status.part_types.map((item) => createPartTypeCard(item, now)));
     const placeholder = cards.length ? [] : ["None yet. Create one with refbank part-type create."];
     document.getElementById("part-types").replaceChildren(...cards, ...placeholder);
+    document.getElementById("problems").replaceChildren(createProblemTable(status.problems));
     document.getElementById("nodes").replaceChildren(createNodeTable(status.nodes));
     const upCount = status.nodes.filter((node) => node.admitted).length;
     summary.replaceChildren(

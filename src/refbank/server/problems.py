@@ -1,0 +1,78 @@
+"""Derives the problems that need an operator from the cluster's state. No I/O."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from refbank.protocol.messages import ClusterStatus, NodeStatus, Problem
+
+
+def count_tolerated_failures(nodes: Sequence[NodeStatus]) -> int:
+    """Return how many more of `nodes` can fail; negative if they have no writable majority."""
+    return sum(node.admitted and node.can_write for node in nodes) - (len(nodes) // 2 + 1)
+
+
+def list_storage_groups(nodes: Iterable[NodeStatus]) -> dict[str, list[NodeStatus]]:
+    groups: dict[str, list[NodeStatus]] = {}
+    for node in nodes:
+        if node.member.group is not None:
+            groups.setdefault(node.member.group, []).append(node)
+    return groups
+
+
+def _format_usable_count(nodes: Sequence[NodeStatus]) -> str:
+    usable_count = sum(node.admitted and node.can_write for node in nodes)
+    return f"{usable_count} of {len(nodes)} nodes are up and can write"
+
+
+def _list_majority_problems(status: ClusterStatus) -> Iterator[Problem]:
+    voters = [node for node in status.nodes if node.member.is_voter]
+    if not status.has_quorum:
+        message = "no majority of voting nodes answers, so uploads and publishing wait"
+        yield Problem("no_quorum", "voters", message)
+    elif count_tolerated_failures(voters) <= 0:
+        message = f"{_format_usable_count(voters)}; one more failure stops uploads and publishing"
+        yield Problem("quorum_without_redundancy", "voters", message)
+    for group, nodes in list_storage_groups(status.nodes).items():
+        count, prefix = count_tolerated_failures(nodes), _format_usable_count(nodes)
+        if count < 0:
+            message = f"{prefix}, so uploads and publishing wait for this group's part types"
+            yield Problem("group_without_majority", group, message)
+        elif count == 0:
+            message = f"{prefix}; one more failure costs this storage group its majority"
+            yield Problem("group_without_redundancy", group, message)
+
+
+def _list_node_problems(status: ClusterStatus) -> Iterator[Problem]:
+    for node in status.nodes:
+        node_id = node.member.node_id
+        if not node.live:
+            yield Problem("node_down", node_id, "it answers no heartbeats; start or replace it")
+        elif not node.can_write:
+            message = "writes to its data disk fail or stall; free space or replace the disk"
+            yield Problem("disk_not_writable", node_id, message)
+
+
+def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:
+    for item in status.part_types:
+        if item.version > 0 and item.live_replica_count < 2:
+            count = item.live_replica_count
+            kind = "shard_without_redundancy" if count else "shard_without_replica"
+            message = f"a shard is loaded on {count} live nodes; start or add scoring nodes"
+            yield Problem(kind, item.part_type.name, message)
+
+
+def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[Problem, ...]:
+    """Return the problems that follow from `status`, then those that the nodes `reported`.
+
+    Several nodes may report one (kind, subject); the first message is kept.
+    """
+    problems: dict[tuple[str, str], Problem] = {}
+    for problem in (
+        *_list_majority_problems(status),
+        *_list_node_problems(status),
+        *_list_replica_problems(status),
+        *reported,
+    ):
+        problems.setdefault((problem.kind, problem.subject), problem)
+    return tuple(problems.values())

@@ -1,0 +1,49 @@
+"""The problems that follow from a cluster's state."""
+
+import pytest
+
+from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, Problem
+from refbank.server.problems import list_problems
+
+
+def create_status(*, down=(), catching_up=(), full=(), has_quorum=True):
+    """Return a cluster of the voting group `a` (a0 to a2) and the group `b` (b0 to b2)."""
+    nodes = [
+        NodeStatus(
+            member=Member(node_id=name, url="", group=name[0], voting=name[0] == "a"),
+            live=name not in down,
+            admitted=name not in (*down, *catching_up),
+            loaded_shards={},
+            cpu_seconds=0.0,
+            resident_bytes=0,
+            can_write=name not in full,
+        )
+        for name in ("a0", "a1", "a2", "b0", "b1", "b2")
+    ]
+    return ClusterStatus(has_quorum=has_quorum, nodes=tuple(nodes), part_types=())
+
+
+@pytest.mark.parametrize(
+    ("state", "expected"),
+    [
+        ({}, []),
+        ({"down": ["b0"]}, ["group_without_redundancy b", "node_down b0"]),
+        ({"catching_up": ["b0"]}, ["group_without_redundancy b"]),
+        (
+            {"down": ["b0"], "full": ["b1"]},
+            ["group_without_majority b", "node_down b0", "disk_not_writable b1"],
+        ),
+        (
+            {"down": ["a1"]},
+            ["quorum_without_redundancy voters", "group_without_redundancy a", "node_down a1"],
+        ),
+        ({"has_quorum": False}, ["no_quorum voters"]),
+    ],
+)
+def test_problems_follow_from_the_nodes(state, expected):
+    assert [f"{p.kind} {p.subject}" for p in list_problems(create_status(**state), [])] == expected
+
+
+def test_a_problem_that_several_nodes_report_is_listed_once():
+    reported = [Problem("k", "door", "first"), Problem("k", "door", "x"), Problem("k", "lid", "y")]
+    assert list_problems(create_status(), reported) == (reported[0], reported[2])

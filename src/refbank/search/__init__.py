@@ -1,10 +1,13 @@
 """Exact nearest-neighbor search. The package performs no I/O."""
 
+from refbank.search.cancellation import Cancellation, SearchCancelledError
 from refbank.search.distances import compute_distance, compute_distances
 from refbank.search.index import ExactIndex, compile_kernels, search_indexes
 
 __all__ = [
+    "Cancellation",
     "ExactIndex",
+    "SearchCancelledError",
     "compile_kernels",
     "compute_distance",
     "compute_distances",

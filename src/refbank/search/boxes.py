@@ -35,6 +35,7 @@ from refbank.search.structs import Pointer, StructPointer
 from refbank.search.workspace import (
     VISIT_THRESHOLD,
     VISITOR_THRESHOLD,
+    is_cancelled,
 )
 
 SEED_LEAF_COUNT = 3
@@ -174,6 +175,8 @@ def scan_chunk(
             if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
                 scan_visits(search, partition, segment, cell_index, visit_count)
                 visit_count = visitor_count = 0
+                if is_cancelled(search):
+                    return
     if visit_count:
         scan_visits(search, partition, segment, cell_index, visit_count)
 

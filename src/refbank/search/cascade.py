@@ -54,7 +54,7 @@ from refbank.search.simd import (
 )
 from refbank.search.stages import get_slot_codes
 from refbank.search.structs import Pointer, StructPointer, view_struct
-from refbank.search.workspace import BATCH_QUERIES, SEARCH, get_slot_stage
+from refbank.search.workspace import BATCH_QUERIES, SEARCH, get_slot_stage, is_cancelled
 
 MEMBER_WORDS = BATCH_QUERIES // 64
 MIN_DEFERRED_LEAVES = 256
@@ -306,6 +306,8 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
                     query = workspace.queries[query_index]
                     needs_rows = (search.is_seed_only == 0) | (query.row_id < 0)
                     member_count += needs_rows & (query.bound >= 0)
+            if is_cancelled(search):
+                continue  # The member bits of the remaining cells must still be cleared.
             for index in range(min(member_count, TILE_ROWS)):
                 patch = search.patches + workspace.members[index] * search.dimension
                 prefetch_bytes(patch, 4 * search.dimension)

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
+from refbank.search.cancellation import Cancellation
 from refbank.search.distances import compute_distances
 from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows
@@ -193,6 +194,7 @@ def search_indexes(
     excluded_row_ids: VectorIds | None = None,
     top_count: int | None = None,
     thread_count: int = 1,
+    cancellation: Cancellation | None = None,
 ) -> tuple[Distances, VectorIds]:
     """Return each patch's canonical distance to its nearest row in `indexes`, and that row's id.
 
@@ -200,6 +202,7 @@ def search_indexes(
     a row at a distance of at most its upper bound gets (inf, -1). A patch ignores the rows with
     its one or two excluded ids; -1 excludes none. With `top_count`, only that many patches with the
     largest distances (the first ones in a tie) keep their result, and the others get (nan, -1).
+    Once `cancellation` is cancelled, the search stops and raises `SearchCancelledError`.
     """
     patches, count = np.ascontiguousarray(patches, np.float32), len(patches)
     for index in indexes:
@@ -217,7 +220,7 @@ def search_indexes(
             expected = " or ".join(map(str, shapes))
             raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected {expected}")
     if parts := [part for index in indexes for part in index._parts]:
-        search = Search(get_scope(parts), patches, thread_count)
+        search = Search(get_scope(parts), patches, thread_count, cancellation or Cancellation())
         if upper_bounds is not None:
             search.queries["distance"] = upper_bounds
         if excluded_row_ids is not None:

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.search.cancellation import Cancellation
 from refbank.search.cascade import search_batch
 from refbank.search.homes import encode_homes
 from refbank.search.layout import SKETCH_AXES
@@ -40,7 +41,11 @@ _NEW_QUERY["smaller_excluded_row_id"] = -1
 class Search:
     """One search. Its methods lower `distance` and set `row_id` in the records of `queries`."""
 
-    def __init__(self, scope: Scope, patches: Vectors, thread_count: int) -> None:
+    def __init__(
+        self, scope: Scope, patches: Vectors, thread_count: int, cancellation: Cancellation
+    ) -> None:
+        cancellation.raise_if_cancelled()
+        self._cancellation = cancellation
         self._scope, self._patches, self._thread_count = scope, patches, thread_count
         self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
         scope.query_count += len(patches)
@@ -62,6 +67,8 @@ class Search:
         scope = self._scope
 
         def run_batch(batch: Indices | slice) -> None:
+            if self._cancellation.is_cancelled:
+                return
             queries, (sizes, workspace) = (
                 self.queries[batch],
                 acquire_workspace(scope.workspace_sizes),
@@ -79,12 +86,14 @@ class Search:
                 queries=queries,
                 sufficient_distance=sufficient_distance,
                 is_seed_only=is_seed_only,
+                cancellation_flag=self._cancellation.flag,
             ).run_kernel(search_batch)
             release_workspace(sizes, workspace)
             if not isinstance(batch, slice):
                 self.queries[batch] = queries
 
         map_in_threads(run_batch, self._split_batches(selection), self._thread_count)
+        self._cancellation.raise_if_cancelled()
 
     def _split_batches(self, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
@@ -144,7 +153,7 @@ def prepare_homes(scope: Scope) -> None:
     pairs = zip(scope.partitions, scope.column_counts, strict=True)
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
-    search = Search(scope, centers, 1)
+    search = Search(scope, centers, 1, Cancellation())
     search.queries["distance"] = MAX_CLEARANCE * np.minimum(radii, np.quantile(radii, 0.9))
     search.queries["home_column"] = columns
     search.find_nearest()

@@ -24,6 +24,7 @@ from refbank.search.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.workspace import (
     CANDIDATE_THRESHOLD,
     get_slot_stage,
+    is_cancelled,
 )
 
 PREFETCH_DISTANCE_BYTES = 6144
@@ -135,4 +136,6 @@ def scan_visits(
         if candidate_count >= CANDIDATE_THRESHOLD:
             refine_candidates(search, partition, segment, cell_index, candidate_count)
             candidate_count = 0
+            if is_cancelled(search):
+                return
     refine_candidates(search, partition, segment, cell_index, candidate_count)

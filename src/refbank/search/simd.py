@@ -16,6 +16,8 @@ from numba.core import cgutils
 from numba.core.imputils import lower_builtin
 from numba.extending import intrinsic, models, register_model, type_callable
 
+from refbank.search.compiler import INSTRUCTION_SET
+
 Vector = Any  # Annotation of a value that exists only in compiled code.
 INT1, INT8, INT16, INT32, INT64 = (ir.IntType(bits) for bits in (1, 8, 16, 32, 64))
 PREFETCH_UNIT_BYTES = 256
@@ -194,6 +196,14 @@ def load_prefix(typing_context: Any, pointer: Any, count: Any) -> Any:
 
 
 @intrinsic
+def load_atomically(typing_context: Any, pointer: Any) -> Any:
+    """Return an int64 that another thread may write. The load is never moved out of a loop."""
+    return types.int64(pointer), _create_generator(
+        lambda builder, _, address: builder.load_atomic(address, "monotonic", 8)
+    )
+
+
+@intrinsic
 def store_vector(typing_context: Any, pointer: Any, vector: Any) -> Any:
     """Store a float32 vector. For an integer `pointer`, the lanes must be integers in range."""
 
@@ -266,6 +276,40 @@ def apply_hadamard(typing_context: Any, vector: Any) -> Any:
     return vector(vector), _create_generator(emit)
 
 
+def _emit_vector_selection(builder: Any, result_type: Any, *arguments: Any) -> Any:
+    output, source, mask_source, tested_bits, length = arguments
+    vector_type, total = ir.VectorType(INT32, 16), cgutils.alloca_once_value(builder, INT64(0))
+    bits = emit_broadcast(builder, tested_bits, 16)
+    with cgutils.for_range_slice(builder, INT32(0), length, INT32(16)) as (start, _):
+        loaded, tested = (
+            emit_load(builder, builder.gep(pointer, [start]), vector_type)
+            for pointer in (source, mask_source)
+        )
+        is_set = builder.icmp_signed("!=", builder.and_(tested, bits), vector_type(None))
+        remaining = emit_broadcast(builder, builder.sub(length, start), 16)
+        is_inside = builder.icmp_signed("<", vector_type(list(range(16))), remaining)
+        kept, name = builder.and_(is_set, is_inside), "llvm.x86.avx512.mask.compress.v16i32"
+        packed = emit_call(builder, name, vector_type, loaded, loaded, kept)
+        address = builder.gep(output, [builder.load(total)])
+        builder.store(packed, builder.bitcast(address, vector_type.as_pointer()), align=1)
+        kept_count = builder.zext(builder.ctpop(builder.bitcast(kept, INT16)), INT64)
+        builder.store(builder.add(builder.load(total), kept_count), total)
+    return builder.load(total)
+
+
+def _emit_scalar_selection(builder: Any, result_type: Any, *arguments: Any) -> Any:
+    output, source, mask_source, tested_bits, length = arguments
+    total = cgutils.alloca_once_value(builder, INT64(0))
+    with cgutils.for_range_slice(builder, INT32(0), length, INT32(1)) as (index, _):
+        value, tested = (
+            builder.load(builder.gep(pointer, [index])) for pointer in (source, mask_source)
+        )
+        builder.store(value, builder.gep(output, [builder.load(total)]))
+        is_set = builder.icmp_signed("!=", builder.and_(tested, tested_bits), INT32(0))
+        builder.store(builder.add(builder.load(total), builder.zext(is_set, INT64)), total)
+    return builder.load(total)
+
+
 @intrinsic
 def select_by_mask(
     typing_context: Any, target: Any, values: Any, masks: Any, mask: Any, count: Any
@@ -275,27 +319,8 @@ def select_by_mask(
     Return how many were copied. All three arrays need 16 elements of padding, and `target` may be
     `values`.
     """
-
-    def emit(builder: Any, result_type: Any, *arguments: Any) -> Any:
-        output, source, mask_source, tested_bits, length = arguments
-        vector_type, total = ir.VectorType(INT32, 16), cgutils.alloca_once_value(builder, INT64(0))
-        bits = emit_broadcast(builder, tested_bits, 16)
-        with cgutils.for_range_slice(builder, INT32(0), length, INT32(16)) as (start, _):
-            loaded, tested = (
-                emit_load(builder, builder.gep(pointer, [start]), vector_type)
-                for pointer in (source, mask_source)
-            )
-            is_set = builder.icmp_signed("!=", builder.and_(tested, bits), vector_type(None))
-            remaining = emit_broadcast(builder, builder.sub(length, start), 16)
-            is_inside = builder.icmp_signed("<", vector_type(list(range(16))), remaining)
-            kept, name = builder.and_(is_set, is_inside), "llvm.experimental.vector.compress.v16i32"
-            packed = emit_call(builder, name, vector_type, loaded, kept, vector_type(ir.Undefined))
-            address = builder.gep(output, [builder.load(total)])
-            builder.store(packed, builder.bitcast(address, vector_type.as_pointer()), align=1)
-            kept_count = builder.zext(builder.ctpop(builder.bitcast(kept, INT16)), INT64)
-            builder.store(builder.add(builder.load(total), kept_count), total)
-        return builder.load(total)
-
+    # LLVM miscompiles its target-independent `llvm.experimental.vector.compress` for SVE.
+    emit = _emit_vector_selection if INSTRUCTION_SET == "avx512_vnni" else _emit_scalar_selection
     return types.int64(target, values, masks, types.int32, types.int32), _create_generator(emit)
 
 

@@ -22,6 +22,7 @@ from refbank.search.layout import (
     get_stage_axes,
 )
 from refbank.search.projection import PROJECTION, allocate_projection
+from refbank.search.simd import load_atomically
 from refbank.search.structs import (
     Struct,
     StructPointer,
@@ -135,6 +136,7 @@ SEARCH = StructType(
     queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
+    cancellation_flag=CPointer(int64),  # set by another thread
 )
 
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
@@ -149,6 +151,12 @@ def get_slot_stage(
     start = BATCH_QUERIES * (SLOT_STAGE_BYTES * stage + first_axis)
     start += slot_index * (SLOT_STAGE_BYTES + axis_count)
     return cast_pointer(workspace.slot_stages + start, SLOT_STAGE)
+
+
+@compile_inline
+def is_cancelled(search: StructPointer) -> bool:
+    """Return whether the kernel may skip any work, because its caller will discard the result."""
+    return bool(load_atomically(search.cancellation_flag) != 0)
 
 
 def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:

@@ -168,6 +168,9 @@ PARAMETER_DESCRIPTIONS = {
     "extractor_id": "Refused if it differs from the part type's.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
     "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row.",
+    "skip_review": "Acknowledge without screening. Administrators only.",
+    "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
+    "or a recovery has lost. If it is valid, the upload is not screened again.",
     "after_vector_id": "The first_vector_id of the previous page's last record.",
 }
 ERROR_TYPES = (

@@ -48,3 +48,32 @@ class OverloadedError(UnavailableError):
 
     code = "overloaded"
     http_status = 429
+
+
+class ReviewError(RefbankError):
+    """The upload is not acknowledged, because screening found it suspicious."""
+
+    def __init__(self, message: str, contribution_id: str = "", reason: str = "") -> None:
+        super().__init__(message)
+        self.contribution_id, self.reason = contribution_id, reason
+
+
+class HeldForReviewError(ReviewError):
+    """The upload awaits an administrator's approval or rejection. Keep its vectors."""
+
+    code = "held"
+
+
+class ReviewQuotaError(HeldForReviewError):
+    """The upload needs a review, but the quota of held uploads is full, so it was not stored.
+
+    Keep its vectors, and send them again later.
+    """
+
+    code = "over_quota"
+
+
+class ContributionRejectedError(ReviewError):
+    """An administrator has rejected the upload for good."""
+
+    code = "rejected"

@@ -5,11 +5,17 @@ from __future__ import annotations
 from typing import Annotated, Literal
 
 import msgspec
+from blake3 import blake3
 from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 
 LEDGER_FORMAT_VERSION = 1
+
+
+def compute_contribution_id(part_type: str, station_id: str, digest: str) -> str:
+    """One station's equal vectors are one contribution, whatever their sequence."""
+    return blake3(f"{part_type}/{station_id}/{digest}".encode()).hexdigest(16)
 
 
 class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -19,9 +25,11 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
     residual_radius: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
     extractor_id: str | None = None
+    skip_review: bool = False
+    receipt_signature: Annotated[str, Meta(max_length=256)] | None = None
 
 
-class Receipt(msgspec.Struct, frozen=True, kw_only=True):
+class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=False):
     """Proof of acknowledgement. Every resend of a contribution returns an equal receipt."""
 
     contribution_id: str
@@ -31,6 +39,21 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     digest: str  # BLAKE3 of the little-endian float32 rows
     row_count: int
     acknowledged_at: float
+    # Exempts a resend from screening if a restore or a recovery has lost the contribution.
+    # Equality ignores it, because nodes and stations of release 0.2.0 drop it.
+    signature: str | None = None
+
+    def _get_compared_fields(self) -> tuple[object, ...]:
+        return msgspec.structs.astuple(msgspec.structs.replace(self, signature=None))
+
+    def __eq__(self, other: object) -> bool:
+        return (
+            isinstance(other, Receipt)
+            and self._get_compared_fields() == other._get_compared_fields()
+        )
+
+    def __hash__(self) -> int:
+        return hash(self._get_compared_fields())
 
 
 class Contribution(msgspec.Struct, frozen=True, kw_only=True, tag="contribution"):

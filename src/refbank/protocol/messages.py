@@ -160,6 +160,15 @@ class StationStatus(msgspec.Struct, frozen=True, kw_only=True):
     last_acknowledged_at: float
 
 
-class ErrorResponse(msgspec.Struct, frozen=True, kw_only=True):
+class ReviewNotice(msgspec.Struct, frozen=True, kw_only=True):
+    """Why an upload is not acknowledged. With the state over_quota, it was not stored."""
+
+    contribution_id: str
+    state: Literal["held", "over_quota", "rejected"]
+    reason: str
+
+
+class ErrorResponse(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     code: str
     message: str
+    review: ReviewNotice | None = None

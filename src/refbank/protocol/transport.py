@@ -36,6 +36,14 @@ _ERROR_TYPES = {
         errors.OverloadedError,
     )
 }
+_REVIEW_ERROR_TYPES = {
+    error_type.code: error_type
+    for error_type in (
+        errors.HeldForReviewError,
+        errors.ReviewQuotaError,
+        errors.ContributionRejectedError,
+    )
+}
 
 
 class NodeUnreachableError(errors.UnavailableError):
@@ -81,6 +89,9 @@ class _ChunkPayload(aiohttp.Payload):
 
 
 def create_error(response: ErrorResponse) -> errors.RefbankError:
+    if (review := response.review) is not None:
+        error_type = _REVIEW_ERROR_TYPES[review.state]
+        return error_type(response.message, review.contribution_id, review.reason)
     return _ERROR_TYPES.get(response.code, errors.UnavailableError)(response.message)
 
 

@@ -34,7 +34,7 @@ UPLOAD_TIMEOUT_SECONDS = 60.0
 PUBLICATION_TIMEOUT_SECONDS = 900.0
 
 
-def _format_contribution_path(part_type: str, contribution_id: str) -> str:
+def format_contribution_path(part_type: str, contribution_id: str) -> str:
     identifier = validate_name(contribution_id, "contribution_id")
     return format_path(part_type, "contributions", identifier)
 
@@ -66,15 +66,25 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         sequence: int,
         residual_radius: float = 0.0,
         extractor_id: str | None = None,
+        skip_review: bool = False,
+        receipt_signature: str | None = None,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
-        """Store a summary durably. A resend returns the original receipt."""
+        """Store a summary durably. A resend returns the original receipt.
+
+        Raises HeldForReviewError if screening finds the vectors suspicious, and
+        ContributionRejectedError if an administrator has rejected them. Screening is skipped if
+        an administrator passes `skip_review`, or if `receipt_signature` is the signature of an
+        earlier receipt for the same vectors.
+        """
         query = create_message(
             ContributionQuery,
             station_id=validate_name(station_id, "station_id"),
             sequence=sequence,
             residual_radius=residual_radius,
             extractor_id=extractor_id,
+            skip_review=skip_review,
+            receipt_signature=receipt_signature,
         )
         rows = convert_to_rows(vectors)
         if rows.nbytes > MAX_CONTRIBUTION_BYTES:
@@ -88,7 +98,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
             format_path(part_type, "contributions"),
             Receipt,
             timeout_seconds,
-            query=msgspec.structs.asdict(query),
+            query=msgspec.structs.asdict(query) | {"skip_review": "true" if skip_review else None},
             chunks=encode_array(rows),
             admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
         )
@@ -96,8 +106,11 @@ class LedgerCalls(ScoringCalls, VersionCalls):
     async def get_contribution(
         self, part_type: str, contribution_id: str, *, timeout_seconds: float = TIMEOUT
     ) -> ContributionRecord:
-        """Return the ledger's record, published or not, from a quorum."""
-        path = _format_contribution_path(part_type, contribution_id)
+        """Return the ledger's record, published or not, from a quorum.
+
+        Raises HeldForReviewError or ContributionRejectedError for an upload in that state.
+        """
+        path = format_contribution_path(part_type, contribution_id)
         return await self._request_ledger(
             part_type, "GET", path, ContributionRecord, timeout_seconds
         )
@@ -109,7 +122,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         event: Literal["published", "retracted"],
         timeout_seconds: float,
     ) -> int:
-        path = _format_contribution_path(part_type, contribution_id)
+        path = format_contribution_path(part_type, contribution_id)
         deadline = time.monotonic() + timeout_seconds
         while (remaining_seconds := round(deadline - time.monotonic(), 3)) > 0:
             wait_seconds = min(remaining_seconds / 2, MAX_WAIT_SECONDS)
@@ -140,7 +153,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
     ) -> ContributionRecord:
         """Record a retraction: the next version excludes the contribution's vectors for good."""
-        path = _format_contribution_path(part_type, contribution_id) + "/retraction"
+        path = format_contribution_path(part_type, contribution_id) + "/retraction"
         message = create_message(RetractionRequest, reason=reason)
         return await self._request(
             "PUT", path, ContributionRecord, timeout_seconds, message=message

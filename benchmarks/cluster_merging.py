@@ -53,11 +53,15 @@ def measure_increment(cluster, client, scenario):
     directories = [cluster.get_data_directory(index) for index in range(cluster.node_count)]
     previous_sizes = [list_file_sizes(directory) for directory in directories]
     previous_ids, cpu_seconds = client.export_vector_ids(name), measure_cpu_seconds(client)
-    previous_head = client.get_manifest(name)
+    previous_head, extractor_id = client.get_manifest(name), client.get_part_type(name).extractor_id
 
     def publish_upload(index):
         receipt = client.submit_contribution(
-            name, uploads[index], station_id=format_station_id(index), sequence=sequence
+            name,
+            uploads[index],
+            station_id=format_station_id(index),
+            sequence=sequence,
+            extractor_id=extractor_id,
         )
         return client.wait_until_published(receipt)
 

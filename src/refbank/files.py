@@ -11,7 +11,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from refbank.errors import ConflictError
+from refbank.errors import ConflictError, InvalidInputError
 
 
 def sync_file(path: Path) -> None:
@@ -98,3 +98,12 @@ def read_checked_file(path: Path) -> bytes | None:
     except FileNotFoundError:
         return None
     return content if checksum == blake3(content).hexdigest().encode() else None
+
+
+def check_suffix(path: Path, expected_suffix: str) -> None:
+    """Refuse an output `path` that names another format. A number or a date is no format."""
+    if path.suffix[1:2].isalpha() and path.suffix.lower() != expected_suffix:
+        raise InvalidInputError(
+            f"{path} has the suffix {path.suffix}, but the output is in the {expected_suffix} "
+            f"format; name it {path.with_suffix(expected_suffix)}"
+        )

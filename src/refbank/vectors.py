@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -19,25 +20,54 @@ MAX_DIMENSION = 4096
 MAX_MAGNITUDE = 1e16
 
 
+def _has_masked_values(value: object) -> bool:
+    if isinstance(value, Sequence) and not isinstance(value, str | bytes | memoryview):
+        return bool(value) and not np.isscalar(value[0]) and any(map(_has_masked_values, value))
+    return isinstance(value, np.ma.MaskedArray) and bool(np.any(value.mask))
+
+
+def convert_to_array(value: ArrayLike, name: str) -> NDArray[Any]:
+    """Convert a caller's `value`. `np.asarray` alone drops a mask and keeps the values under it."""
+    try:
+        array = np.asarray(value)
+    except (ValueError, TypeError, RuntimeError) as error:
+        raise InvalidInputError(f"{name} is not a numeric array: {error}") from error
+    if array is not value and _has_masked_values(value):
+        raise InvalidInputError(
+            f"{name} has masked values; remove those rows, for example with numpy.ma.compress_rows"
+        )
+    return array
+
+
+def check_channel_axis(shape: tuple[int, ...], name: str) -> None:
+    """Refuse a feature map whose `shape` fits both (..., C, H, W) and (..., H, W, C)."""
+    if shape[-3] == shape[-1] > 1:
+        raise InvalidInputError(
+            f"{name} has the ambiguous shape {shape}: axis {len(shape) - 3} or the last one may "
+            f"be the channel axis; move the channels last and reshape to (row_count, {shape[-1]})"
+        )
+
+
 def reshape_to_rows(
     array: ArrayLike, dimension: int | None = None, *, name: str = "vectors"
 ) -> NDArray[Any]:
     """Check the dtype and shape of `array` and return it with shape (row_count, dimension)."""
-    try:
-        values = np.asarray(array)
-    except (ValueError, TypeError, RuntimeError) as error:
-        raise InvalidInputError(f"{name} is not a numeric array: {error}") from error
+    values = convert_to_array(array, name)
     if values.dtype.kind not in "fiu":
         raise InvalidInputError(f"{name} has dtype {values.dtype}; expected real numbers")
     if values.ndim < 2 or (dimension is not None and values.shape[-1] != dimension):
+        is_channel_first = values.ndim >= 3 and values.shape[-3] == dimension
         raise InvalidInputError(
             f"{name} has shape {values.shape}; expected (row_count, {dimension or 'dimension'}) "
             "or more axes with the feature dimension last"
+            + (", but its channel axis seems to come first" if is_channel_first else "")
         )
     if not 1 <= values.shape[-1] <= MAX_DIMENSION:
         raise InvalidInputError(
             f"{name} has dimension {values.shape[-1]}; expected 1 to {MAX_DIMENSION}"
         )
+    if values.ndim >= 4:
+        check_channel_axis(values.shape, name)
     return values.reshape(-1, values.shape[-1])
 
 

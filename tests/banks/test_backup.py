@@ -20,7 +20,9 @@ def create_vectors(sequence):
 
 def publish_vectors(client, sequence, part_type="panel"):
     vectors = create_vectors(sequence)
-    receipt = client.submit_contribution(part_type, vectors, station_id="s1", sequence=sequence)
+    receipt = client.submit_contribution(
+        part_type, vectors, station_id="s1", sequence=sequence, extractor_id="resnet"
+    )
     return receipt, client.wait_until_published(receipt, 120)
 
 
@@ -61,7 +63,10 @@ def test_a_restored_cluster_continues_above_every_version(
         assert path.stat().st_ino == first_inode
         path.write_bytes(b"corrupt")
         assert run_command(cluster, "backup", backup, "--verify")[0] == 0
-        saved, expected = client.get_manifest("panel"), client.score_patches("panel", patches)
+        saved, expected = (
+            client.get_manifest("panel"),
+            client.score_patches("panel", patches, extractor_id="resnet"),
+        )
         part_types, records = client.list_part_types(), client.list_contributions("panel")
         assert first.shards[0].base not in blobs or first.shards[0].base in saved.list_blobs()
 
@@ -88,7 +93,7 @@ def test_a_restored_cluster_continues_above_every_version(
         assert client.list_contributions("panel") == records
         assert client.get_manifest("panel", saved.version) == saved
         client.raise_floor("panel", *floor)
-        result = client.score_patches("panel", patches)
+        result = client.score_patches("panel", patches, extractor_id="resnet")
         assert result.version > lost_version
         np.testing.assert_array_equal(result.distances, expected.distances)
         with pytest.raises(errors.NotFoundError):

@@ -127,6 +127,10 @@ def test_conflict_and_extractor_mismatch_keep_the_original(
     path, body = format_upload_path("conflicts"), encode_npy(create_rows(5, 0))
     response = send_request("POST", f"{path}&extractor_id=other", body)
     assert response.status == 400 and "resnet" in response.decode_json()["message"]
+    for unlabeled_path in (path, "/v1/part-types/conflicts/scores"):
+        response = send_request("POST", unlabeled_path, body)
+        assert response.status == 400
+        assert "extractor_id is missing" in response.decode_json()["message"]
     path += "&extractor_id=resnet"
     receipt = send_request("POST", path, body).decode_json()
     other_body = encode_npy(create_rows(5, 1))

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.errors import InvalidInputError
+from refbank.files import check_suffix
 from refbank.protocol.npy import decode_array
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -22,6 +25,16 @@ def convert_slice(rows: NDArray[Any], start: int, row_count: int, path: Path) ->
     """Return up to `row_count` validated float32 rows from index `start`."""
     name = f"{path} (counted from row {start})" if start else str(path)
     return convert_to_rows(rows[start : start + row_count], name=name)
+
+
+def check_array_paths(output_paths: Sequence[Path | None], input_path: Path | None = None) -> None:
+    """Refuse, before any work, outputs that are misnamed or would overwrite another file given."""
+    used_paths = [input_path.resolve()] if input_path else []
+    for path in filter(None, output_paths):
+        check_suffix(path, ".npy")
+        if path.resolve() in used_paths:
+            raise InvalidInputError(f"{path} is given twice; each output needs a file of its own")
+        used_paths.append(path.resolve())
 
 
 def write_array(path: Path, array: NDArray[Any]) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from refbank.cli.array_files import write_array
+from refbank.cli.array_files import check_array_paths, write_array
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -30,6 +30,7 @@ def export_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the rows of one version to a file."""
+    check_array_paths([file, vector_ids])
     with open_client(config) as client, create_progress() as progress:
         manifest = client.get_manifest(part_type, version)
         task = progress.add_task("Downloading", total=manifest.row_count)

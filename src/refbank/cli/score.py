@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated
@@ -11,7 +12,7 @@ import msgspec
 import numpy as np
 import typer
 
-from refbank.cli.array_files import convert_slice, read_array, write_array
+from refbank.cli.array_files import check_array_paths, convert_slice, read_array, write_array
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -23,10 +24,12 @@ from refbank.cli.options import (
 )
 from refbank.cli.output import create_progress, print_json, print_records
 from refbank.errors import InvalidInputError
+from refbank.files import check_suffix
 from refbank.protocol.scores import ScoreResult
-from refbank.vectors import reshape_to_rows
+from refbank.vectors import check_channel_axis, reshape_to_rows
 
 _CHUNK_BYTES = 32 * 2**20
+_MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
 
 
 class PartScore(msgspec.Struct, frozen=True):
@@ -54,13 +57,27 @@ def _join_results(results: Sequence[ScoreResult]) -> ScoreResult:
 
 def _apply_grid(shape: tuple[int, ...], grid: tuple[int, int]) -> tuple[int, ...]:
     """Return `shape` with the patches of each part as (H, W)."""
-    if min(grid) >= 1 and math.prod(grid) == math.prod(shape[-3:-1]):
-        return (*shape[:-3], *grid, shape[-1])
-    if min(grid) >= 1 and math.prod(grid) == shape[-2]:
+    if shape[-3:-1] == grid:
+        return shape
+    if len(shape) == 3 and shape[0] == 1:
+        shape = shape[1:]
+    if min(grid) >= 1 and math.prod(grid) == shape[-2] and len(shape) <= 3:
         return (*shape[:-2], *grid, shape[-1])
     raise InvalidInputError(
-        f"--grid={grid} does not match the {math.prod(shape[-3:-1])} patches of shape {shape}"
+        f"--grid={grid} contradicts the {math.prod(shape[-3:-1])} patches of shape {shape}; "
+        "expected H and W of (H, W, C), or H * W = N of (N, C) or (B, N, C)"
     )
+
+
+def _check_single_grid(shape: tuple[int, ...], file: Path) -> None:
+    """Check an array of three axes that has no --grid, and so is read as one (H, W, C) part."""
+    check_channel_axis(shape, str(file))
+    if shape[0] > 1 and shape[1] >= _MIN_FLATTENED_PATCH_COUNT:
+        print(
+            f"warning: {file} is read as one part of {shape[0]} x {shape[1]} patches; if it is a "
+            f"batch of {shape[0]} parts, pass --grid H W",
+            file=sys.stderr,
+        )
 
 
 def _create_heat_map_writer(
@@ -69,6 +86,7 @@ def _create_heat_map_writer(
     """Check the arguments before anything is scored. A batch gets one numbered file a part."""
     from refbank.client.heat_maps import write_heat_map  # Pillow is slow to import.
 
+    check_suffix(path, ".png")
     if len(shape) < 3:
         raise InvalidInputError("--heat-map needs an (H, W, C) array, or --grid H W")
     grid_shape = (shape[-3], shape[-2])
@@ -109,12 +127,15 @@ def score_file(
 
     All parts are scored on one version. --json adds every patch's distance and nearest row.
     """
+    check_array_paths([output], file)
     array = read_array(file)
     rows = reshape_to_rows(array, name=str(file))
     if len(rows) == 0:
         raise InvalidInputError(f"{file} is empty; expected at least one row")
     if heat_map is None and threshold is not None:
         raise InvalidInputError("--threshold applies only to --heat-map")
+    if grid is None and array.ndim == 3:
+        _check_single_grid(array.shape, file)
     shape = array.shape if grid is None else _apply_grid(array.shape, grid)
     write_heat_maps = None
     if heat_map is not None:

@@ -10,6 +10,8 @@ from numpy.typing import ArrayLike
 from PIL import Image
 
 from refbank.errors import InvalidInputError
+from refbank.files import check_suffix
+from refbank.vectors import convert_to_array
 
 _TARGET_SIZE_PIXELS = 512
 _RAMP_COLORS = np.array([(13, 20, 60), (33, 110, 150), (120, 200, 170), (250, 245, 170)])
@@ -28,11 +30,13 @@ def write_heat_map(
     The colors run from dark blue at 0 to yellow at `threshold`, or at the largest distance if
     there is none. Distances above `threshold` are red; NaN, from `top_count`, is gray.
     """
-    values = np.asarray(distances, np.float64)
-    if len(grid_shape) != 2 or min(grid_shape) < 1 or math.prod(grid_shape) != values.size:
+    check_suffix(Path(path), ".png")
+    values = convert_to_array(distances, "distances").astype(np.float64)
+    shapes = [tuple(size for size in grid_shape if size != 1), (math.prod(grid_shape),)]
+    if len(grid_shape) != 2 or min(grid_shape) < 1 or values.squeeze().shape not in shapes:
         raise InvalidInputError(
-            f"grid_shape={grid_shape} does not match {values.size} distances; expected "
-            "(height, width) with height * width equal to the patch count"
+            f"grid_shape={grid_shape} does not match {values.size} distances of shape "
+            f"{values.shape}; expected (height, width) with height * width equal to the patch count"
         )
     if threshold is not None and not 0 <= threshold < math.inf:
         raise InvalidInputError(f"threshold={threshold}; expected a finite value of at least 0")

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
-from refbank.vectors import VectorIds
+from refbank.vectors import VectorIds, convert_to_array
 
 VERSION_HEADER = "Refbank-Version"
 DIGEST_HEADER = "Refbank-Digest"
@@ -28,7 +28,7 @@ def convert_excluded_ids(values: ArrayLike | None, patch_count: int) -> VectorId
     """Return one or two vector IDs for each patch, as the rows of a matrix."""
     if values is None:
         return None
-    array = np.asarray(values)
+    array = convert_to_array(values, "excluded_vector_ids")
     has_pairs = array.size == 2 * patch_count and array.shape[-1:] == (2,)
     if array.dtype.kind not in "iu" or not (array.size == patch_count or has_pairs):
         raise InvalidInputError(

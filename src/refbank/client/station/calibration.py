@@ -16,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike
 
+from refbank.client.station.part_shapes import check_grid_width, convert_to_part
 from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
 from refbank.client.station.state_files import read_state_file, write_state_file
 from refbank.errors import InvalidInputError, UnavailableError
@@ -93,14 +94,21 @@ def compute_threshold_rank(part_count: int, false_reject_rate: float) -> int:
     return rank
 
 
-def _write_parts(directory: Path, parts: Iterable[ArrayLike], dimension: int) -> _PartsFile:
-    file, hasher, patch_counts = AtomicFile(directory), blake3(), []
+def _write_parts(
+    directory: Path, parts: Iterable[ArrayLike], dimension: int, min_patch_count: int | None
+) -> _PartsFile:
+    file, hasher, patch_counts, shapes = AtomicFile(directory), blake3(), [], {}
     try:
-        for index, part in enumerate(parts):
-            rows = convert_to_rows(part, dimension, name=f"normal_parts[{index}]")
+        for index, value in enumerate(parts):
+            name = f"normal_parts[{index}]"
+            part = convert_to_part(value, name)
+            rows, shapes[name] = convert_to_rows(part, dimension, name=name), part.shape
             file.write(rows.data.cast("B"))
             hasher.update(rows.data.cast("B"))
             patch_counts.append(len(rows))
+        part_patch_count = min_patch_count or min(patch_counts, default=0)
+        for name, shape in shapes.items():
+            check_grid_width(shape, part_patch_count, name)
         name = f"{secrets.token_hex(8)}.parts"
         file.commit(directory / name)
     finally:
@@ -232,6 +240,7 @@ class Calibrator:
         self,
         normal_parts: Iterable[ArrayLike],
         dimension: int,
+        min_patch_count: int | None,
         false_reject_rate: float,
         timeout_seconds: float,
     ) -> Calibration:
@@ -239,7 +248,7 @@ class Calibrator:
         bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
         with self._lock:
             try:
-                file = _write_parts(self._directory, normal_parts, dimension)
+                file = _write_parts(self._directory, normal_parts, dimension, min_patch_count)
                 parts = _HeldOutParts(self._directory, file, false_reject_rate)
                 calibration = self._calibrate_on(parts, bank)
                 if count := parts.count_parts_in_bank():

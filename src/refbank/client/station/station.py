@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import logging
-import math
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -21,6 +20,7 @@ from refbank.client.station.calibration import Calibration, Calibrator
 from refbank.client.station.database import Database
 from refbank.client.station.floor import VersionFloor
 from refbank.client.station.outbox import Outbox
+from refbank.client.station.part_shapes import check_grid_width, convert_to_part
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.synchronizer import Synchronizer, SyncLimits
@@ -37,6 +37,7 @@ DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
 INSPECTION_TIMEOUT_SECONDS = 10.0
 _OPEN_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
+_BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 logger = logging.getLogger(__name__)
 
@@ -217,13 +218,13 @@ class Station:
         self._check_open()
         dimension = self._fetch_dimension(timeout_seconds)
         return self._calibrator.calibrate_threshold(
-            normal_parts, dimension, false_reject_rate, timeout_seconds
+            normal_parts, dimension, self._min_patch_count, false_reject_rate, timeout_seconds
         )
 
     def _get_bank_until(self, deadline: float) -> RemoteBank:
         return self._get_bank(round(max(deadline - time.monotonic(), 0.0), 3))
 
-    def _judge_part(self, patches: ArrayLike, top_count: int | None, deadline: float) -> Verdict:
+    def _judge_part(self, patches: NDArray[Any], top_count: int | None, deadline: float) -> Verdict:
         result = self._get_bank_until(deadline).score_live_patches(patches, top_count=top_count)
         score = float(np.nanmax(result.distances))
         verdict = Verdict(
@@ -246,10 +247,13 @@ class Station:
             )
             # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
             min_patch_count = self._min_patch_count or threshold.min_patch_count
+            check_grid_width(patches.shape, min_patch_count, "patches")
             if verdict.outcome == "pass" and len(result.distances) < min_patch_count:
                 reason = (
                     f"the part is incomplete: patches has {len(result.distances)} rows; expected "
                     f"at least min_patch_count={min_patch_count}"
+                    + _BATCH_HINT
+                    * (min_patch_count % len(result.distances) == 0)
                 )
                 verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         if self._floor.advance_version(result.version, result.digest):
@@ -271,14 +275,11 @@ class Station:
         """
         try:
             self._check_open()
-            if math.prod((shape := getattr(patches, "shape", ()))[:-3]) > 1:
-                raise InvalidInputError(
-                    f"patches has shape {shape}; expected one part, not a batch"
-                )
+            part = convert_to_part(patches, "patches")
             deadline = time.monotonic() + timeout_seconds
             if self._floor.value is None:
                 self._floor.advance_to_head(self._get_bank(timeout_seconds))
-            return self._judge_part(patches, top_count, deadline)
+            return self._judge_part(part, top_count, deadline)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")

@@ -30,10 +30,11 @@ class NotLoadedError(UnavailableError):
 
 
 def check_extractor(part_type: PartType, extractor_id: str | None) -> None:
-    if extractor_id is not None and part_type.extractor_id not in (None, extractor_id):
+    if part_type.extractor_id not in (None, extractor_id):
+        problem = " is missing" if extractor_id is None else f"={extractor_id!r:.100} differs"
         raise InvalidInputError(
-            f"extractor_id={extractor_id!r:.100} differs from {part_type.extractor_id!r}, "
-            f"which part_type={part_type.name!r} records"
+            f"extractor_id{problem}; part_type={part_type.name!r} accepts only features of "
+            f"extractor_id={part_type.extractor_id!r}"
         )
 
 

@@ -109,6 +109,7 @@ class _ScoringLoad:
                 scenario.format_part_type(station.part_type_index),
                 pool[pool_index],
                 top_count=scenario.top_count,
+                extractor_id=load_workload(scenario, station.part_type_index).extractor_id,
                 timeout_seconds=scenario.timeout_seconds,
             )
             outcome = Outcome.SERVED

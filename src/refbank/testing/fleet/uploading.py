@@ -39,13 +39,15 @@ def _submit_fill_contribution(
 ) -> tuple[float, Receipt]:
     """Return the Unix time at which the upload began, and its receipt."""
     part_type_index, station_index = job
-    vectors = load_workload(scenario, part_type_index).create_fill_contribution(station_index)
+    workload = load_workload(scenario, part_type_index)
+    vectors = workload.create_fill_contribution(station_index)
     started_at = time.time()
     return started_at, _get_process_client(config).submit_contribution(
         scenario.format_part_type(part_type_index),
         vectors,
         station_id=format_station_id(station_index),
         sequence=0,
+        extractor_id=workload.extractor_id,
         timeout_seconds=_FILL_TIMEOUT_SECONDS,
     )
 
@@ -133,6 +135,7 @@ class _UploadLoad:
             vectors,
             station_id=format_station_id(upload.station_index),
             sequence=sequence,
+            extractor_id=load_workload(run.scenario, part_type_index).extractor_id,
             timeout_seconds=PUBLICATION_TIMEOUT_SECONDS,
         )
         acknowledgement_seconds = freshness_seconds = None

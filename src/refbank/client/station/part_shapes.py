@@ -1,0 +1,35 @@
+"""Tells one part from several. A threshold for batches would let a single part's defect pass."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.errors import InvalidInputError
+from refbank.vectors import check_channel_axis, convert_to_array
+
+_EXPECTED = "expected one part, (N, C) or (H, W, C), not a batch"
+
+
+def convert_to_part(value: ArrayLike, name: str) -> NDArray[Any]:
+    """Return `value` as an array, unless its type or its shape shows that it is several parts."""
+    if isinstance(value, Sequence) and len(value) > 1 and getattr(value[0], "ndim", 0) >= 2:
+        raise InvalidInputError(f"{name} is a list of {len(value)} parts; {_EXPECTED}")
+    part = convert_to_array(value, name)
+    if math.prod(part.shape[:-3]) > 1:
+        raise InvalidInputError(f"{name} has shape {part.shape}; {_EXPECTED}")
+    if part.ndim >= 3:
+        check_channel_axis(part.shape, name)
+    return part
+
+
+def check_grid_width(shape: tuple[int, ...], part_patch_count: int, name: str) -> None:
+    """Refuse (B, N, C), which only the patch count N of a whole part tells from (H, W, C)."""
+    if len(shape) >= 3 and shape[-3] > 1 and shape[-2] == part_patch_count > 1:
+        raise InvalidInputError(
+            f"{name} has shape {shape}, which is {shape[-3]} parts of {part_patch_count} patches; "
+            f"{_EXPECTED}"
+        )

@@ -7,11 +7,11 @@ import logging
 import secrets
 
 import msgspec
-import psutil
 
 from refbank.cores import count_available_cores
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.files import AtomicFile, create_directory, write_checked_file
+from refbank.memory import read_total_memory_bytes
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Credential
 from refbank.protocol.transport import Transport
@@ -48,7 +48,7 @@ class Node:
         self._has_kernels = False
         core_count = count_available_cores()
         merge_thread_count = config.merge_thread_count or core_count
-        self._shard_memory_bytes = config.shard_memory_bytes or psutil.virtual_memory().total // 2
+        self._shard_memory_bytes = config.shard_memory_bytes or read_total_memory_bytes() // 2
         create_directory(config.data_directory)
         for path in config.data_directory.glob(f"*{AtomicFile.SUFFIX}"):
             path.unlink()

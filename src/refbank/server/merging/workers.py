@@ -15,6 +15,7 @@ from typing import Any
 import psutil
 
 from refbank.errors import UnavailableError
+from refbank.memory import read_total_memory_bytes
 
 _IDLE_SECONDS = 90.0
 _MAX_STOPPED_SECONDS = 5
@@ -60,7 +61,7 @@ class WorkerPool:
     """One part type uses one worker at a time, so that its backlog cannot starve the others."""
 
     def __init__(self) -> None:
-        worker_count = psutil.virtual_memory().total // _MEMORY_BYTES_PER_WORKER
+        worker_count = read_total_memory_bytes() // _MEMORY_BYTES_PER_WORKER
         self._slots = asyncio.Semaphore(min(max(worker_count, 2), 4))
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []

@@ -5,9 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-import psutil
-
 from refbank.errors import UnavailableError
+from refbank.memory import read_available_memory_bytes
 
 
 class MemoryGuard:
@@ -21,9 +20,9 @@ class MemoryGuard:
     def reserve_bytes(self, byte_count: int) -> Iterator[None]:
         """Raise UnavailableError unless the load leaves as much memory free as it takes."""
         needed_bytes = self._reserved_bytes + 2 * byte_count
-        if psutil.virtual_memory().available < needed_bytes:
+        if read_available_memory_bytes() < needed_bytes:
             self._release_memory()
-            if psutil.virtual_memory().available < needed_bytes:
+            if read_available_memory_bytes() < needed_bytes:
                 raise UnavailableError(f"too little free memory for a shard of {byte_count} bytes")
         self._reserved_bytes += byte_count
         try:

@@ -77,3 +77,9 @@ class ContributionRejectedError(ReviewError):
     """An administrator has rejected the upload for good."""
 
     code = "rejected"
+
+
+class ForeignClusterError(UnavailableError):
+    """A node or stored state belongs to another cluster. The call had no effect there."""
+
+    code = "foreign_cluster"

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from refbank.client.cluster_tracker import ClusterTracker
 from refbank.client.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.concurrency import cancel_tasks
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
@@ -43,8 +44,9 @@ class Connection:
             raise InvalidInputError(f"endpoints={endpoints!r}; expected http:// or https:// URLs")
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
+        self.cluster = ClusterTracker()
         try:
-            self.transport = Transport(token.strip(), ca_certificate)
+            self.transport = Transport(token.strip(), ca_certificate, self.cluster)
         except OSError as error:
             raise InvalidInputError(
                 f"cannot load ca_certificate={ca_certificate}: {error}"

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
-from refbank.errors import OverloadedError, UnavailableError
+from refbank.errors import ForeignClusterError, OverloadedError, UnavailableError
 from refbank.protocol.transport import NodeUnreachableError
 
 T = TypeVar("T")
@@ -80,6 +80,7 @@ def _select_error(errors: Sequence[UnavailableError]) -> UnavailableError:
         key=lambda error: (
             isinstance(error, OverloadedError),
             not isinstance(error, NodeUnreachableError),
+            isinstance(error, ForeignClusterError),
         ),
     )
 
@@ -166,5 +167,6 @@ async def retry_until_timeout(
                 await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
                 delay_seconds = min(2 * delay_seconds, 1.0)
     except TimeoutError:
-        error_type = OverloadedError if type(last_error) is OverloadedError else UnavailableError
+        error_types = (OverloadedError, ForeignClusterError, UnavailableError)
+        error_type = next(t for t in error_types if isinstance(last_error, t))
         raise error_type(f"{last_error} (timeout_seconds={timeout_seconds:g})") from None

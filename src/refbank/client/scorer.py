@@ -36,6 +36,7 @@ class Scorer:
         self._connection, self._part_type, self._site = connection, part_type, site
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
         self._route: Route | None = None
+        self._route_cluster_id: str | None = None
         self._route_url: str | None = None  # reused until a failure, to save TLS handshakes
         self._refresh_task: asyncio.Task[None] | None = None
         self._preparation: asyncio.Task[None] | None = None
@@ -89,14 +90,20 @@ class Scorer:
         if connection.health.is_unreachable(self._route_url):
             self._route_url = connection.get_last_answering_url()
         self._route = msgspec.json.decode(body, type=Route)
+        self._route_cluster_id = connection.cluster.cluster_id
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
         # Stations that start together must not refresh together.
         self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
 
+    def _has_route(self) -> bool:
+        """Return False also for the route of a cluster that a restore has replaced."""
+        is_current = self._route_cluster_id == self._connection.cluster.cluster_id
+        return self._route is not None and is_current
+
     async def _fetch_first_route(self) -> None:
         async with self._first_route_lock:  # Concurrent requests would each open a connection.
-            if self._route is None:
+            if not self._has_route():
                 await self._refresh_route()
 
     async def _refresh_route_quietly(self) -> None:
@@ -107,7 +114,7 @@ class Scorer:
     async def _score_once(
         self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None
     ) -> ScoreResult:
-        if self._route is None:
+        if not self._has_route():
             await self._fetch_first_route()
         elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
             self.request_refresh()

@@ -99,6 +99,8 @@ class Client:
             self._finalizer()
         self._thread.join()
 
+    get_cluster_identity = _make_blocking(AsyncClient.get_cluster_identity)
+    fetch_cluster_identity = _make_blocking(AsyncClient.fetch_cluster_identity)
     score_patches = _make_blocking(AsyncClient.score_patches)
     prepare_scoring = _make_blocking(AsyncClient.prepare_scoring)
     get_floor = _make_blocking(AsyncClient.get_floor)

@@ -8,7 +8,7 @@ import ssl
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -17,6 +17,7 @@ from aiohttp.http import StreamWriter
 
 from refbank import errors
 from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
+from refbank.protocol.identity import CLUSTER_ID_HEADER, ClusterIdentity, read_cluster_header
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
 
@@ -48,6 +49,21 @@ _REVIEW_ERROR_TYPES = {
 
 class NodeUnreachableError(errors.UnavailableError):
     """The node did not answer, as opposed to answering with a refusal."""
+
+
+class ForeignNodeError(errors.ForeignClusterError, NodeUnreachableError):
+    """A node of another cluster answered. Callers fail over as if it had not."""
+
+
+class ClusterGuard(Protocol):
+    """Confines a transport to one cluster."""
+
+    @property
+    def cluster_id(self) -> str | None:
+        """The ID that requests name, or None if any cluster may answer."""
+
+    def check_node(self, url: str, observed: ClusterIdentity | None) -> None:
+        """Raise UnavailableError if a response of the `observed` cluster must not be used."""
 
 
 def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -89,6 +105,8 @@ class _ChunkPayload(aiohttp.Payload):
 
 
 def create_error(response: ErrorResponse) -> errors.RefbankError:
+    if response.code == ForeignNodeError.code:
+        return ForeignNodeError(response.message)
     if (review := response.review) is not None:
         error_type = _REVIEW_ERROR_TYPES[review.state]
         return error_type(response.message, review.contribution_id, review.reason)
@@ -121,13 +139,32 @@ def _translate_connection_errors(url: str) -> Iterator[None]:
 class Transport:
     """A connection pool. Use it from one event loop, and `close` it there."""
 
-    def __init__(self, token: str, ca_certificate: Path | str | None = None) -> None:
+    def __init__(
+        self,
+        token: str,
+        ca_certificate: Path | str | None = None,
+        guard: ClusterGuard | None = None,
+    ) -> None:
+        self._guard = guard
         self._headers = {"Authorization": f"Bearer {token}"}
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
         self._session: aiohttp.ClientSession | None = None
-        self._stream_pools: dict[str, StreamPool] = {}
+        # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
+        self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
+
+    def _add_cluster_header(self, headers: Mapping[str, str] | None) -> Mapping[str, str] | None:
+        if self._guard is None or (cluster_id := self._guard.cluster_id) is None:
+            return headers
+        return {**(headers or {}), CLUSTER_ID_HEADER: cluster_id}
+
+    async def _check_response(self, url: str, response: aiohttp.ClientResponse) -> None:
+        observed = read_cluster_header(response.headers)
+        # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.
+        if self._guard is not None and (observed is not None or response.status < 500):
+            self._guard.check_node(url, observed)
+        await _raise_for_status(url, response)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
@@ -172,12 +209,12 @@ class Transport:
                     url + path,
                     params={k: v for k, v in (query or {}).items() if v is not None},
                     data=body if message is None else msgspec.json.encode(message),
-                    headers=headers,
+                    headers=self._add_cluster_header(headers),
                     timeout=timeout,
                     allow_redirects=False,
                 ) as response,
             ):
-                await _raise_for_status(url, response)
+                await self._check_response(url, response)
                 yield response
 
     async def request_bytes(self, url: str, method: str, path: str, **options: Any) -> bytes:
@@ -194,12 +231,14 @@ class Transport:
     async def _open_stream(self, url: str, path: str) -> PooledStream:
         response = await self._get_session().get(
             url + path,
-            headers={"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL},
+            headers=self._add_cluster_header(
+                {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
+            ),
             timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
             allow_redirects=False,
         )
         try:
-            await _raise_for_status(url, response)
+            await self._check_response(url, response)
             if response.connection is None or response.connection.transport is None:
                 raise NodeUnreachableError(f"{url} did not upgrade the connection")
         except BaseException:
@@ -209,8 +248,9 @@ class Transport:
 
     async def exchange_frames(self, url: str, path: str, header: bytes, body: Chunks) -> Frame:
         """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
-        if (pool := self._stream_pools.get(url + path)) is None:
-            pool = self._stream_pools[url + path] = StreamPool(lambda: self._open_stream(url, path))
+        key = (None if self._guard is None else self._guard.cluster_id, url + path)
+        if (pool := self._stream_pools.get(key)) is None:
+            pool = self._stream_pools[key] = StreamPool(lambda: self._open_stream(url, path))
         with _translate_connection_errors(url):
             return await pool.exchange_frames(header, body)
 

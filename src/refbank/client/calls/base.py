@@ -7,8 +7,9 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from refbank.client.connection import Connection
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.errors import InvalidInputError
+from refbank.protocol.identity import ClusterIdentity
 
 T = TypeVar("T")
 
@@ -25,6 +26,21 @@ def create_message(message_type: type[T], **fields: Any) -> T:
 class BaseCalls:
     def __init__(self, connection: Connection) -> None:
         self._connection, self._request = connection, connection.request_json
+
+    async def get_cluster_identity(self) -> ClusterIdentity | None:
+        """Return the identity of the cluster that has answered this client. Sends no request.
+
+        None before the first answer, and while only nodes of release 0.2.0 have answered. A client
+        moves on to a cluster that was restored from this one, and refuses every other.
+        """
+        return self._connection.cluster.identity
+
+    async def fetch_cluster_identity(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> ClusterIdentity | None:
+        """Like `get_cluster_identity`, after one request to any node. Needs no quorum."""
+        await self._connection.request_bytes("GET", "/health", timeout_seconds)
+        return self._connection.cluster.identity
 
     async def close(self) -> None:
         await self._connection.close()

@@ -1,0 +1,106 @@
+"""The identity of a cluster, and how two identities are related. No I/O."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+from refbank.errors import UnavailableError
+from refbank.formats import DECODE_ERRORS
+
+CLUSTER_HEADER = "Refbank-Cluster"  # in each response: the node's ClusterIdentity as JSON
+CLUSTER_ID_HEADER = "Refbank-Cluster-Id"  # in a request: a node of another cluster refuses it
+
+Relation = Literal["same", "descendant", "foreign"]
+
+
+class Ancestor(msgspec.Struct, frozen=True, kw_only=True):
+    """A cluster whose backup was restored, directly or through other restores."""
+
+    cluster_id: str | None  # None: release 0.2.0 wrote the backup, without an identity
+    authority_digest: str | None = None  # of its CA certificate, if known
+
+    def may_equal(self, other: Ancestor) -> bool:
+        if self.cluster_id is not None and other.cluster_id is not None:
+            return self.cluster_id == other.cluster_id
+        return len({self.authority_digest, other.authority_digest} - {None}) <= 1
+
+
+class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
+    """Only `ancestors` and `restored_at_ms` ever change, when a restore completes."""
+
+    cluster_id: str
+    authority_digest: str | None = None
+    created_at_ms: int  # Unix time; 0 if release 0.2.0 created the cluster
+    ancestors: tuple[Ancestor, ...] = ()  # the source of the last restore first
+    restored_at_ms: int = 0
+
+    @property
+    def is_upgraded(self) -> bool:
+        """Whether nodes and stored state without an identity can belong to this cluster."""
+        return self.created_at_ms == 0
+
+    @property
+    def started_at_ms(self) -> int:
+        return max(self.created_at_ms, self.restored_at_ms)
+
+    def list_lineage(self) -> tuple[Ancestor, ...]:
+        """Return the ancestors of a cluster that restores a backup of this one."""
+        own = Ancestor(cluster_id=self.cluster_id, authority_digest=self.authority_digest)
+        return (own, *self.ancestors)
+
+
+def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity | None) -> Relation:
+    """Return what the `observed` cluster is to state that belongs to the `stored` one.
+
+    - "same": the state is valid. Store `observed`, which may list more ancestors.
+    - "descendant": `observed` was restored from `stored`, or later than `stored` from a common
+      ancestor. Discard what was derived from versions, then store `observed`.
+    - "foreign": `observed` is unrelated, or a restore has replaced it. Change nothing.
+
+    None is a node of release 0.2.0, or state that was never labeled.
+    """
+    if stored is None:
+        return "descendant" if observed is not None and observed.ancestors else "same"
+    if observed is None:
+        return "same" if stored.is_upgraded else "foreign"
+    if observed.cluster_id == stored.cluster_id:
+        return "same"
+    if any(ancestor.cluster_id == stored.cluster_id for ancestor in observed.ancestors):
+        return "descendant"
+    if any(ancestor.cluster_id == observed.cluster_id for ancestor in stored.ancestors):
+        return "foreign"
+    is_related = any(a.may_equal(b) for a in observed.ancestors for b in stored.list_lineage())
+    is_later = observed.restored_at_ms > stored.started_at_ms
+    return "descendant" if is_related and is_later else "foreign"
+
+
+def format_cluster(identity: ClusterIdentity | None) -> str:
+    return "a cluster of release 0.2.0" if identity is None else f"cluster_id={identity.cluster_id}"
+
+
+def describe_foreign_cluster(stored: ClusterIdentity, observed: ClusterIdentity | None) -> str:
+    """Name both clusters and say why `observed` is foreign."""
+    is_replaced = classify_cluster(observed, stored) == "descendant"
+    cause = "which a restore has replaced with" if is_replaced else "which was not restored from"
+    return f"{format_cluster(observed)}, {cause} {format_cluster(stored)}"
+
+
+def encode_identity(identity: ClusterIdentity) -> str:
+    return msgspec.json.encode(identity).decode()
+
+
+@functools.lru_cache(maxsize=16)
+def _decode_identity(encoded: str) -> ClusterIdentity:
+    try:
+        return msgspec.json.decode(encoded, type=ClusterIdentity)
+    except DECODE_ERRORS as error:
+        raise UnavailableError(f"the header {CLUSTER_HEADER} is malformed: {error}") from error
+
+
+def read_cluster_header(headers: Mapping[str, str]) -> ClusterIdentity | None:
+    encoded = headers.get(CLUSTER_HEADER)
+    return None if encoded is None else _decode_identity(encoded)

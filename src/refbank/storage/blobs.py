@@ -29,6 +29,10 @@ class MissingBlobError(UnavailableError):
         return f"blob {self.digest} is missing or corrupt on this node"
 
 
+class CorruptBlobError(MissingBlobError):
+    """The blob's content did not match its digest, and it has been removed."""
+
+
 class BlobWriter:
     """Writes one blob. Always call `close`, with or without `commit`."""
 
@@ -110,11 +114,15 @@ class BlobStore:
     def verify(self, digest: str) -> bool:
         """Return whether the blob is present and intact; remove it if it is corrupt."""
         try:
-            for _ in self.read_chunks(digest):
-                pass
+            self.check_blob(digest)
         except MissingBlobError:
             return False
         return True
+
+    def check_blob(self, digest: str) -> None:
+        """Raise CorruptBlobError, or MissingBlobError if the blob is absent."""
+        for _ in self.read_chunks(digest):
+            pass
 
     def delete(self, digest: str) -> None:
         self.get_path(digest).unlink(missing_ok=True)
@@ -128,4 +136,4 @@ class BlobStore:
         if hasher.hexdigest() != digest:
             self.delete(digest)
             self.corrupt_count += 1
-            raise MissingBlobError(digest)
+            raise CorruptBlobError(digest)

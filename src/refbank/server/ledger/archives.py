@@ -15,6 +15,8 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.entry_copies import EntryCopies
+from refbank.storage.blobs import CorruptBlobError, MissingBlobError
 
 _SCRUB_BYTES_PER_SECOND = 30 * 2**20
 _SCRUB_IDLE_RATIO = 10
@@ -31,6 +33,11 @@ class Archives:
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
+        await self._coordinator.find_part_type(name)
+        return await self.open_directory(name)
+
+    async def open_directory(self, name: str) -> Archive:
+        """Return the archive of `name`, even if the catalog has no such part type."""
 
         def create_store() -> PartTypeStore:
             store = PartTypeStore(self._directory / name)
@@ -42,8 +49,6 @@ class Archives:
             self._archives[name] = Archive(name, store, self._coordinator, self._transport)
 
         if name not in self._archives:
-            await self._coordinator.find_part_type(name)
-        if name not in self._archives:
             await asyncio.shield(self._openings.start_task(f"opening {name}", create_archive))
         return self._archives[name]
 
@@ -51,9 +56,20 @@ class Archives:
         return list(self._archives.values())
 
     def list_cached_names(self) -> list[str]:
-        """Return the part types of other groups that have a directory on this node."""
+        """Return the part types of other groups of which this node has only recomputable files."""
         names = self._coordinator.catalog.part_types.keys() - self.list_stored_names()
-        return [name for name in names if (self._directory / name).exists()]
+        return [n for n in names if (self._directory / n).exists() and not self._has_copies(n)]
+
+    def _has_copies(self, name: str) -> bool:
+        return bool(EntryCopies(self._directory / name).list_entries())
+
+    def list_unmaintained_names(self) -> list[str]:
+        """Return the directories outside this node's group that may hold acknowledged data.
+
+        A recovery has lost their part types, which may since have been created in another group.
+        """
+        names = {path.parent.name for path in self._directory.glob("*/blobs")}
+        return sorted(names - {*self.list_stored_names(), *self.list_cached_names()})
 
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""
@@ -92,10 +108,11 @@ class Archives:
             for digest in digests:
                 try:
                     size = (await asyncio.to_thread(blobs.get_path(digest).stat)).st_size
-                except FileNotFoundError:
-                    continue
-                await asyncio.sleep(size / _SCRUB_BYTES_PER_SECOND)
-                if digest in blobs and not await asyncio.to_thread(blobs.verify, digest):
+                    await asyncio.sleep(size / _SCRUB_BYTES_PER_SECOND)
+                    await asyncio.to_thread(blobs.check_blob, digest)
+                except CorruptBlobError:
                     logger.warning("blob %s of part_type=%s was corrupt", digest, archive.name)
+                except (FileNotFoundError, MissingBlobError):
+                    continue  # Garbage collection has deleted it since the listing.
         idle_seconds = _SCRUB_IDLE_RATIO * (time.monotonic() - started_at)
         await asyncio.sleep(min(idle_seconds, _MAX_SCRUB_IDLE_SECONDS))

@@ -11,9 +11,23 @@ from refbank.protocol.ledger import Contribution, Retraction
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
-ENTRY_DECODER: msgspec.json.Decoder[Contribution | Retraction] = msgspec.json.Decoder(
-    Contribution | Retraction
-)
+Entry = Contribution | Retraction
+ENTRY_DECODER: msgspec.json.Decoder[Entry] = msgspec.json.Decoder(Entry)
+
+
+def get_contribution_id(entry: Entry) -> str:
+    return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
+
+
+def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
+    """Return the tail keys whose value is `entry`: its own, then that of its sequence."""
+    if isinstance(entry, Retraction):
+        return [keys.format_retraction_key(part_type, entry.contribution_id)]
+    receipt = entry.receipt
+    return [
+        keys.format_contribution_key(part_type, receipt.contribution_id),
+        keys.format_sequence_key(part_type, receipt.station_id, receipt.sequence),
+    ]
 
 
 @dataclass(frozen=True)
@@ -43,6 +57,9 @@ class Tail:
     def oldest_entry_at(self) -> float | None:
         times = [entry.receipt.acknowledged_at for entry in self.contributions[:1]]
         return min(times + [entry.retracted_at for entry in self.retractions[:1]], default=None)
+
+    def list_entries(self) -> list[Entry]:
+        return [*self.contributions, *self.retractions]
 
     def list_blobs(self) -> list[str]:
         return [contribution.blob for contribution in self.contributions]

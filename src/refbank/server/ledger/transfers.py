@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import TypeVar, TypeVarTuple
 
 from refbank.errors import NotFoundError, UnavailableError
@@ -31,6 +31,7 @@ class BlobFetcher:
         self._part_type, self._blobs, self._transport = part_type, blobs, transport
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._transfers = SingleFlight()
+        self.local_sources: list[BlobStore] = []  # of stopped nodes on this machine; asked first
 
     async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
         """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
@@ -86,6 +87,10 @@ class BlobFetcher:
         return sources
 
     async def _fetch_blob(self, digest: str, source_id: str | None) -> None:
+        for source in self.local_sources:
+            with suppress(MissingBlobError):
+                await asyncio.to_thread(self._blobs.write, source.read_chunks(digest))
+                return None
         for member, is_relay in self._list_sources(digest, source_id):
             if digest in self._blobs:
                 return None

@@ -1,20 +1,20 @@
-"""Acknowledges contributions and retractions exactly once.
+"""Acknowledges contributions and retractions exactly once, and holds suspicious uploads.
 
-Each append to the tail is conditional on the head that its duplicate check saw. A resend that
-races a commit therefore repeats the check against the history, instead of being counted twice.
+Each write is conditional on the head and on the keys that its decision saw. A resend that races a
+commit, an approval or a rejection therefore repeats the decision, instead of being counted twice.
 """
 
 from __future__ import annotations
 
 import asyncio
 import logging
+import shutil
 import time
 from collections.abc import Mapping, Sequence
 
 import msgspec
-from blake3 import blake3
 
-from refbank.errors import ConflictError, NotFoundError, OverloadedError
+from refbank.errors import NotFoundError, OverloadedError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
     Contribution,
@@ -22,42 +22,79 @@ from refbank.protocol.ledger import (
     ContributionRecord,
     Receipt,
     Retraction,
+    compute_contribution_id,
 )
+from refbank.protocol.reviews import HeldContribution
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger import held_uploads
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.backlog import Backlog
+from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.ingest_decision import (
+    KnownUploads,
+    Screening,
+    Step,
+    Upload,
+    check_quota,
+    create_review_error,
+    decide_upload,
+)
+from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
 _HOLD_WAIT_SECONDS = 15.0
+_DELETE_TIMEOUT_SECONDS = 3.0
 
 logger = logging.getLogger(__name__)
 
 
+def _list_tail_keys(upload: Upload) -> list[str]:
+    return [
+        keys.format_contribution_key(upload.part_type, upload.contribution_id),
+        keys.format_sequence_key(upload.part_type, upload.station_id, upload.sequence),
+    ]
+
+
+def _list_review_keys(upload: Upload) -> list[str]:
+    return [
+        *held_uploads.list_review_keys(upload.part_type, upload.contribution_id),
+        keys.format_reservation_key(upload.part_type, upload.station_id, upload.sequence),
+    ]
+
+
 class Ingest:
-    def __init__(self, archive: Archive, coordinator: Coordinator, backlog: Backlog) -> None:
+    def __init__(
+        self, archive: Archive, coordinator: Coordinator, backlog: Backlog, signer: ReceiptSigner
+    ) -> None:
         self._archive, self._coordinator, self._backlog = archive, coordinator, backlog
+        self._signer = signer
         self._name, self._history = archive.name, archive.store.history
         self._head_key, self._hold_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
 
-    async def _read_ledger(self, tail_keys: Sequence[str]) -> TransactionResult:
+    async def read_ledger(self, tail_keys: Sequence[str]) -> TransactionResult:
         """Read tail keys from a quorum, and bring the history up to the head of that instant."""
         reads = [self._head_key, keys.DISK_RESETS, *tail_keys]
         result = await self._coordinator.transact(reads=reads)
         await self._archive.catch_up(decode_head(result.records, self._name))
         return result
 
-    async def _append_to_tail(
-        self, seen: TransactionResult, puts: Mapping[str, bytes], reset_keys: Sequence[str] = ()
+    async def append_to_tail(
+        self,
+        seen: TransactionResult,
+        puts: Mapping[str, bytes],
+        checked_keys: Sequence[str] = (),
+        deletes: Sequence[str] = (),
     ) -> bool:
-        """Write the absent keys `puts` if the head and `reset_keys` are still as in `seen`."""
+        """Write the absent keys `puts` if the head and `checked_keys` are still as in `seen`."""
         conditions = dict.fromkeys([*puts, self._hold_key], 0)
-        conditions |= {key: seen.get_revision(key) for key in (self._head_key, *reset_keys)}
+        conditions |= {key: seen.get_revision(key) for key in (self._head_key, *checked_keys)}
         result = await self._coordinator.transact(
             conditions=conditions,
             puts={**puts, keys.PENDING + self._name: b"1"},
+            deletes=deletes,
             reads=[self._hold_key],
         )
         if self._hold_key in result.records:
@@ -79,76 +116,186 @@ class Ingest:
                 return
         raise OverloadedError(f"part_type={self._name!r} is committing a version; retry shortly")
 
-    async def _find_original(
-        self,
-        seen: TransactionResult,
-        tail_keys: Sequence[str],
-        query: ContributionQuery,
-        digest: str,
-    ) -> Receipt | None:
+    # Uploads
+
+    async def _find_known_uploads(self, seen: TransactionResult, upload: Upload) -> KnownUploads:
         published = await self._archive.fetcher.read_locally(
-            self._history.find_duplicate, query.station_id, query.sequence, digest
+            self._history.find_duplicate, upload.station_id, upload.sequence, upload.digest
         )
-        receipts = [record.receipt for record in published] + [
-            msgspec.json.decode(seen.records[key].value, type=Contribution).receipt
-            for key in tail_keys
+        unpublished = [
+            msgspec.json.decode(seen.records[key].value, type=Contribution)
+            for key in _list_tail_keys(upload)
             if key in seen.records
         ]
-        for receipt in receipts:
-            if receipt.digest != digest:
-                raise ConflictError(
-                    f"station_id={query.station_id!r} already sent other vectors as "
-                    f"sequence={query.sequence} of part_type={self._name!r}"
-                )
-        return receipts[0] if receipts else None
+        entry = held_uploads.find_review_entry(seen.records, self._name, upload.contribution_id)
+        reservation = seen.records.get(
+            keys.format_reservation_key(self._name, upload.station_id, upload.sequence)
+        )
+        return KnownUploads(
+            receipts=[item.receipt for item in published] + [item.receipt for item in unpublished],
+            review=entry.review if entry else None,
+            reserving_id=reservation.value.decode() if reservation else None,
+        )
 
-    async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
-        digest = await asyncio.to_thread(compute_vectors_digest, vectors)
-        # One station's equal vectors are one contribution, whatever their sequence.
-        identity = f"{self._name}/{query.station_id}/{digest}"
-        contribution_id = blake3(identity.encode()).hexdigest(16)
-        tail_keys = [
-            keys.format_contribution_key(self._name, contribution_id),
-            keys.format_sequence_key(self._name, query.station_id, query.sequence),
-        ]
-        blob = None
+    async def _replicate_blob(self, seen: TransactionResult, blob: str) -> list[str]:
+        trigger_failpoint("ingest-after-local-write")
+        head = decode_head(seen.records, self._name)
+        reset_keys = await self._archive.replicate_blobs(
+            [blob], head.version if head else 0, wait_for_all=False
+        )
+        trigger_failpoint("ingest-after-replication")
+        return reset_keys
+
+    async def _acknowledge_upload(
+        self, seen: TransactionResult, upload: Upload, blob: str
+    ) -> Receipt | None:
+        """Append the upload to the tail, and end its review. Return None if `seen` is outdated."""
+        reset_keys = await self._replicate_blob(seen, blob)
+        held = held_uploads.find_review_entry(seen.records, self._name, upload.contribution_id)
+        receipt = Receipt(
+            contribution_id=upload.contribution_id,
+            part_type=self._name,
+            station_id=upload.station_id,
+            sequence=upload.sequence,
+            digest=upload.digest,
+            row_count=upload.row_count,
+            acknowledged_at=time.time(),
+            signature=self._signer.sign_contribution(upload.contribution_id),
+        )
+        entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
+        if not await self.append_to_tail(
+            seen,
+            dict.fromkeys(_list_tail_keys(upload), msgspec.json.encode(entry)),
+            [*reset_keys, *_list_review_keys(upload)],
+            held_uploads.list_held_keys(held.review) if held else (),
+        ):
+            return None
+        trigger_failpoint("ingest-after-ledger-commit")
+        logger.info("acknowledged a contribution", extra={"fields": receipt})
+        if held is not None:
+            await self.delete_held_blob(held)
+        return receipt
+
+    async def _hold_upload(
+        self, seen: TransactionResult, upload: Upload, vectors: Vectors, reason: str
+    ) -> None:
+        """Store the upload for review, unless `seen` is outdated. Raises ReviewQuotaError."""
+        review = HeldContribution(
+            contribution_id=upload.contribution_id,
+            part_type=self._name,
+            station_id=upload.station_id,
+            sequence=upload.sequence,
+            digest=upload.digest,
+            row_count=upload.row_count,
+            residual_radius=upload.residual_radius,
+            held_at=time.time(),
+            reason=reason,
+        )
+        # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
+        quota_key = keys.format_quota_key(self._name, upload.station_id)
+        usage = await self._coordinator.transact(
+            reads=[quota_key, keys.format_held_prefix(self._name)]
+        )
+        held = [e.review for e in held_uploads.decode_held_entries(usage.records, self._name)]
+        if any(item.contribution_id == review.contribution_id for item in held):
+            return
+        blobs = self._archive.store.blobs
+        disk = await asyncio.to_thread(shutil.disk_usage, blobs.directory)
+        check_quota(review, held, self._archive.part_type.dimension, disk.free)
+        blob = await asyncio.to_thread(
+            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors
+        )
+        reset_keys = await self._replicate_blob(seen, blob)
+        checked_keys = [self._head_key, *_list_tail_keys(upload), *_list_review_keys(upload)]
+        held_key, reservation_key = held_uploads.list_held_keys(review)
+        result = await self._coordinator.transact(
+            conditions={key: seen.get_revision(key) for key in (*checked_keys, *reset_keys)}
+            | {quota_key: usage.get_revision(quota_key)},
+            puts={
+                held_key: msgspec.json.encode(HeldEntry(review=review, blob=blob)),
+                reservation_key: upload.contribution_id.encode(),
+                quota_key: b"1",
+            },
+        )
+        if result.succeeded:
+            trigger_failpoint("ingest-after-hold")
+            logger.warning("held a contribution for review", extra={"fields": review})
+
+    async def delete_held_blob(self, entry: HeldEntry) -> None:
+        """Free the blob of an upload that is no longer held, on the nodes that are reachable.
+
+        On the others, garbage collection deletes it after the next version.
+        """
+        peers = self._coordinator.peers
+        path = f"/internal/part-types/{self._name}/held-blobs/{entry.blob}"
+        await asyncio.gather(
+            *(
+                peers.call_peer(member, "DELETE", path, timeout_seconds=_DELETE_TIMEOUT_SECONDS)
+                for member in self._archive.list_group()
+                if peers.get_state(member)
+            ),
+            return_exceptions=True,
+        )
+
+    async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
+        """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
+        archive, blob, screening = self._archive, None, None
         while True:
-            seen = await self._read_ledger(tail_keys)
-            if original := await self._find_original(seen, tail_keys, query, digest):
-                return original
+            seen = await self.read_ledger([*_list_tail_keys(upload), *_list_review_keys(upload)])
+            known = await self._find_known_uploads(seen, upload)
+            if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
+                screening = Screening(await self._find_suspicion(upload, vectors))
+                decision = decide_upload(upload, known, screening)
+            if isinstance(decision, Receipt):
+                return decision
+            if decision is Step.HOLD:
+                assert screening is not None and screening.suspicion is not None
+                await self._hold_upload(seen, upload, vectors, screening.suspicion)
+                continue
             if blob is None:
-                self._backlog.admit_rows(self._archive.part_type, len(vectors))
-            if blob is None or blob not in self._archive.store.blobs:
-                blob = await asyncio.to_thread(self._archive.store.write_contribution, vectors)
-            trigger_failpoint("ingest-after-local-write")
-            head = decode_head(seen.records, self._name)
-            reset_keys = await self._archive.replicate_blobs(
-                [blob], head.version if head else 0, wait_for_all=False
-            )
-            trigger_failpoint("ingest-after-replication")
-            receipt = Receipt(
-                contribution_id=contribution_id,
-                part_type=self._name,
-                station_id=query.station_id,
-                sequence=query.sequence,
-                digest=digest,
-                row_count=len(vectors),
-                acknowledged_at=time.time(),
-            )
-            entry = Contribution(receipt=receipt, blob=blob, residual_radius=query.residual_radius)
-            if await self._append_to_tail(
-                seen, dict.fromkeys(tail_keys, msgspec.json.encode(entry)), reset_keys
-            ):
-                trigger_failpoint("ingest-after-ledger-commit")
-                logger.info("acknowledged a contribution", extra={"fields": receipt})
+                self._backlog.admit_rows(archive.part_type, len(vectors))
+            if blob is None or blob not in archive.store.blobs:
+                blob = await asyncio.to_thread(archive.store.write_contribution, vectors)
+            if receipt := await self._acknowledge_upload(seen, upload, blob):
                 return receipt
 
-    async def _read_record(
+    async def _find_suspicion(self, upload: Upload, vectors: Vectors) -> str | None:
+        return None
+
+    async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
+        """The caller has checked that the credential may set `query.skip_review`."""
+        digest = await asyncio.to_thread(compute_vectors_digest, vectors)
+        is_exempt = query.skip_review
+        if query.receipt_signature is not None and not is_exempt:
+            is_exempt = verify_signature(
+                await self._signer.list_trusted_keys(self._coordinator),
+                compute_contribution_id(self._name, query.station_id, digest),
+                query.receipt_signature,
+            )
+        upload = Upload(
+            part_type=self._name,
+            station_id=query.station_id,
+            sequence=query.sequence,
+            digest=digest,
+            row_count=len(vectors),
+            residual_radius=query.residual_radius,
+            is_exempt=is_exempt,
+        )
+        return await self.ingest_upload(upload, vectors)
+
+    # Lookups and retractions
+
+    async def read_state(
         self, contribution_id: str
-    ) -> tuple[ContributionRecord, TransactionResult]:
+    ) -> tuple[ContributionRecord | None, HeldEntry | None, TransactionResult]:
+        """Return the ledger's record and the review entry, from a quorum. At least one exists.
+
+        Both do if a node without screening has acknowledged a resend. The ledger then prevails.
+        """
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         retraction_key = keys.format_retraction_key(self._name, contribution_id)
-        seen = await self._read_ledger([entry_key, retraction_key])
+        review_keys = held_uploads.list_review_keys(self._name, contribution_id)
+        seen = await self.read_ledger([entry_key, retraction_key, *review_keys])
         record = await self._archive.fetcher.read_locally(
             self._history.get_contribution, contribution_id
         )
@@ -157,13 +304,23 @@ class Ingest:
             record = ContributionRecord(
                 receipt=entry.receipt, residual_radius=entry.residual_radius
             )
-        if record is None:
+        held = held_uploads.find_review_entry(seen.records, self._name, contribution_id)
+        if record is None and held is None:
             raise NotFoundError(
                 f"part_type={self._name!r} has no contribution_id={contribution_id!r}"
             )
-        if record.retraction is None and retraction_key in seen.records:
+        if record is not None and record.retraction is None and retraction_key in seen.records:
             retraction = msgspec.json.decode(seen.records[retraction_key].value, type=Retraction)
             record = msgspec.structs.replace(record, retraction=retraction)
+        return record, held, seen
+
+    async def _read_record(
+        self, contribution_id: str
+    ) -> tuple[ContributionRecord, TransactionResult]:
+        record, held, seen = await self.read_state(contribution_id)
+        if record is None:
+            assert held is not None
+            raise create_review_error(held.review)
         return record, seen
 
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
@@ -176,6 +333,6 @@ class Ingest:
             record, seen = await self._read_record(retraction.contribution_id)
             if record.retraction is not None:
                 return record
-            if await self._append_to_tail(seen, {key: msgspec.json.encode(retraction)}):
+            if await self.append_to_tail(seen, {key: msgspec.json.encode(retraction)}):
                 logger.info("recorded a retraction", extra={"fields": retraction})
                 return msgspec.structs.replace(record, retraction=retraction)

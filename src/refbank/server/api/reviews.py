@@ -1,0 +1,83 @@
+"""The endpoints that list, approve and reject held uploads, and the keys of receipts."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+
+from aiohttp import web
+
+from refbank.protocol.limits import validate_name
+from refbank.protocol.reviews import Rejection, RejectionRequest
+from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
+from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.ingest import Ingest
+from refbank.server.ledger.receipt_signatures import ReceiptSigner, trust_receipt_key
+from refbank.server.ledger.reviews import Reviews
+from refbank.server.node import Node
+
+_CONCURRENT_APPROVAL_COUNT = 2  # each has its vectors in memory
+
+
+def _get_contribution_id(request: web.Request) -> str:
+    return validate_name(request.match_info["contribution_id"], "contribution_id")
+
+
+class ReviewApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._signer = node, ReceiptSigner(node.cluster_secret)
+        self._approvals = asyncio.Semaphore(_CONCURRENT_APPROVAL_COUNT)
+
+    def list_endpoints(self) -> list[Endpoint]:
+        item, held = PART_TYPE + "/contributions/{contribution_id}", "/held-contributions"
+        key_path = "/v1/restore/receipt-keys/{public_key}"
+        blob_path = "/internal/part-types/{part_type}/held-blobs/{digest}"
+        return [
+            Endpoint("GET", PART_TYPE + held, self.list_held_contributions, READERS, "group"),
+            Endpoint("PUT", item + "/approval", self.approve_contribution, ADMINISTRATORS, "group"),
+            Endpoint("PUT", item + "/rejection", self.reject_contribution, ADMINISTRATORS, "group"),
+            Endpoint("GET", "/v1/receipt-keys", self.list_receipt_keys, ADMINISTRATORS, "storage"),
+            Endpoint("PUT", key_path, self.restore_receipt_key, ADMINISTRATORS, "storage"),
+            Endpoint("DELETE", blob_path, self.delete_held_blob, NODES),
+        ]
+
+    async def _open_archive(self, request: web.Request) -> Archive:
+        return await self._node.archives.open_archive(request.match_info["part_type"])
+
+    async def _open_reviews(self, request: web.Request) -> Reviews:
+        node, archive = self._node, await self._open_archive(request)
+        ingest = Ingest(archive, node.coordinator, node.backlog, self._signer)
+        return Reviews(archive, node.coordinator, ingest)
+
+    async def list_held_contributions(self, request: web.Request) -> web.Response:
+        reviews = await self._open_reviews(request)
+        return create_json_response(await reviews.list_held_contributions())
+
+    async def approve_contribution(self, request: web.Request) -> web.Response:
+        contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)
+        async with self._approvals:
+            return create_json_response(
+                await reviews.approve_contribution(contribution_id, request[CREDENTIAL_KEY].subject)
+            )
+
+    async def reject_contribution(self, request: web.Request) -> web.Response:
+        rejection = Rejection(
+            rejected_by=request[CREDENTIAL_KEY].subject,
+            reason=(await read_message(request, RejectionRequest)).reason,
+            rejected_at=time.time(),
+        )
+        contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)
+        return create_json_response(await reviews.reject_contribution(contribution_id, rejection))
+
+    async def list_receipt_keys(self, _: web.Request) -> web.Response:
+        return create_json_response(await self._signer.list_trusted_keys(self._node.coordinator))
+
+    async def restore_receipt_key(self, request: web.Request) -> web.Response:
+        await trust_receipt_key(self._node.coordinator, request.match_info["public_key"])
+        return await self.list_receipt_keys(request)
+
+    async def delete_held_blob(self, request: web.Request) -> web.Response:
+        blobs = (await self._open_archive(request)).store.blobs
+        await asyncio.to_thread(blobs.delete, request.match_info["digest"])
+        return web.Response()

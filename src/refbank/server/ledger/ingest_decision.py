@@ -1,0 +1,149 @@
+"""Decides what happens to an upload. No I/O.
+
+    unknown ──> acknowledged
+       └──> held ──> acknowledged
+              └──> rejected
+
+Acknowledged and rejected are final. An upload is screened only while it is unknown.
+"""
+
+from __future__ import annotations
+
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from refbank.errors import (
+    ConflictError,
+    ContributionRejectedError,
+    HeldForReviewError,
+    ReviewError,
+    ReviewQuotaError,
+)
+from refbank.protocol.ledger import Receipt, compute_contribution_id
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
+from refbank.protocol.reviews import HeldContribution
+
+# A station's quota holds four days of hourly syncs, or one upload of the largest size.
+MAX_HELD_COUNT_PER_STATION = 100
+MAX_HELD_BYTES_PER_STATION = MAX_CONTRIBUTION_BYTES
+MAX_HELD_COUNT_PER_PART_TYPE = 2000
+MAX_HELD_BYTES_PER_PART_TYPE = 16 * MAX_HELD_BYTES_PER_STATION
+MIN_FREE_DISK_BYTES = 2**30  # left to acknowledgements and merges
+
+
+@dataclass(frozen=True, kw_only=True)
+class Upload:
+    part_type: str
+    station_id: str
+    sequence: int
+    digest: str
+    row_count: int
+    residual_radius: float
+    is_exempt: bool = False  # approved by an administrator, or acknowledged before a restore
+
+    @property
+    def contribution_id(self) -> str:
+        return compute_contribution_id(self.part_type, self.station_id, self.digest)
+
+
+@dataclass(frozen=True, kw_only=True)
+class KnownUploads:
+    """What the cluster holds under an upload's contribution ID or sequence, at one instant."""
+
+    receipts: Sequence[Receipt] = ()  # the station's, with the upload's sequence or digest
+    review: HeldContribution | None = None  # held or rejected, with its contribution ID
+    reserving_id: str | None = None  # the held or rejected upload that reserves its sequence
+
+
+@dataclass(frozen=True)
+class Screening:
+    suspicion: str | None  # None: the upload has passed
+
+
+class Step(enum.Enum):
+    SCREEN = enum.auto()
+    HOLD = enum.auto()
+    ACKNOWLEDGE = enum.auto()
+
+
+def create_review_error(review: HeldContribution) -> ReviewError:
+    subject = f"contribution_id={review.contribution_id} of part_type={review.part_type!r}"
+    if (rejection := review.rejection) is not None:
+        reason = rejection.reason or review.reason
+        message = f"{subject} was rejected by {rejection.rejected_by}: {reason}"
+        return ContributionRejectedError(message, review.contribution_id, reason)
+    message = (
+        f"{subject} is held for review: {review.reason}. It is not acknowledged until an "
+        "administrator approves it with `refbank review approve`"
+    )
+    return HeldForReviewError(message, review.contribution_id, review.reason)
+
+
+def decide_upload(
+    upload: Upload, known: KnownUploads, screening: Screening | None
+) -> Receipt | Step:
+    """Return the original receipt of a resend, or the next step.
+
+    `screening` is None until the caller has performed Step.SCREEN. Raises ConflictError if other
+    vectors have the sequence, and ReviewError for a resend of a held or rejected upload.
+    """
+    originals = [receipt for receipt in known.receipts if receipt.digest == upload.digest]
+    # A recovered entry can share its sequence with a later one.
+    for receipt in originals:
+        if receipt.sequence == upload.sequence:
+            return receipt
+    is_reserved = known.reserving_id not in (None, upload.contribution_id)
+    if is_reserved or len(originals) < len(known.receipts):
+        raise ConflictError(
+            f"station_id={upload.station_id!r} already sent other vectors as "
+            f"sequence={upload.sequence} of part_type={upload.part_type!r}"
+        )
+    if originals:
+        return originals[0]
+    if known.review is not None and (known.review.rejection is not None or not upload.is_exempt):
+        raise create_review_error(known.review)
+    if upload.is_exempt:
+        return Step.ACKNOWLEDGE
+    if screening is None:
+        return Step.SCREEN
+    return Step.ACKNOWLEDGE if screening.suspicion is None else Step.HOLD
+
+
+def _find_exceeded_limit(
+    candidate: HeldContribution,
+    held: Sequence[HeldContribution],
+    row_bytes: int,
+    free_disk_bytes: int,
+) -> str | None:
+    own = [item for item in held if item.station_id == candidate.station_id]
+    for owner, items, max_count, max_bytes in (
+        ("station", own, MAX_HELD_COUNT_PER_STATION, MAX_HELD_BYTES_PER_STATION),
+        ("part type", held, MAX_HELD_COUNT_PER_PART_TYPE, MAX_HELD_BYTES_PER_PART_TYPE),
+    ):
+        held_bytes = row_bytes * sum(item.row_count for item in items)
+        if len(items) >= max_count or held_bytes + row_bytes * candidate.row_count > max_bytes:
+            return (
+                f"the {owner} already has {len(items)} held uploads of {held_bytes} bytes "
+                f"(limits: {max_count} uploads, {max_bytes} bytes)"
+            )
+    if free_disk_bytes - row_bytes * candidate.row_count < MIN_FREE_DISK_BYTES:
+        return f"the data disk has only {free_disk_bytes} bytes free"
+    return None
+
+
+def check_quota(
+    candidate: HeldContribution,
+    held: Sequence[HeldContribution],
+    dimension: int,
+    free_disk_bytes: int,
+) -> None:
+    """Raise ReviewQuotaError unless `candidate` fits beside the part type's `held` uploads."""
+    if limit := _find_exceeded_limit(candidate, held, 4 * dimension, free_disk_bytes):
+        raise ReviewQuotaError(
+            f"contribution_id={candidate.contribution_id} of part_type={candidate.part_type!r} "
+            f"needs a review: {candidate.reason}. It was not stored, because {limit}; send it "
+            "again after an administrator has reviewed the held uploads",
+            candidate.contribution_id,
+            candidate.reason,
+        )

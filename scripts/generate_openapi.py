@@ -15,7 +15,7 @@ import msgspec
 from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
-from refbank.protocol import ledger, messages
+from refbank.protocol import ledger, messages, reviews
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
@@ -78,13 +78,15 @@ OPERATIONS = {
     ),
     "get_route": Operation("List the nodes that have the shards loaded.", messages.Route),
     "submit_contribution": Operation(
-        "Store a summary durably. A resend returns the original receipt.",
+        "Store a summary durably. A resend returns the original receipt. An upload that is held "
+        "for review or rejected gets 429 with the field review.",
         ledger.Receipt,
         VECTORS,
         ledger.ContributionQuery,
     ),
     "get_contribution": Operation(
-        "Read a contribution's record, optionally waiting for its version.",
+        "Read a contribution's record, optionally waiting for its version. An upload that is "
+        "held for review or rejected gets 404 with the field review.",
         ledger.ContributionRecord,
         query=contributions.WaitQuery,
     ),
@@ -99,6 +101,15 @@ OPERATIONS = {
         ledger.ContributionRecord,
         messages.RetractionRequest,
     ),
+    "list_held_contributions": Operation(
+        "List the uploads that await a review, oldest first.", list[reviews.HeldContribution]
+    ),
+    "approve_contribution": Operation("Acknowledge a held upload.", ledger.Receipt),
+    "reject_contribution": Operation(
+        "Delete a held upload for good.", reviews.HeldContribution, reviews.RejectionRequest
+    ),
+    "list_receipt_keys": Operation("List the public keys that verify receipts.", list[str]),
+    "restore_receipt_key": Operation("Trust a backup's receipt key; return all keys.", list[str]),
     "trace_vector": Operation("Find the contribution of a vector.", ledger.ContributionRecord),
     "list_stations": Operation("List each station's activity.", list[messages.StationStatus]),
     "list_manifests": Operation(

@@ -89,6 +89,10 @@ def test_every_operation_answers_as_described(
             pass
     call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
     call("check_admission", **door, row_count=10)
+    call("list_held_contributions", **door)
+    call("approve_contribution", **contribution)
+    call("reject_contribution", {}, **contribution, expected_status=409)
+    del api.operations["reject_contribution"]
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (
@@ -117,6 +121,7 @@ def test_every_operation_answers_as_described(
     call("remove_member", node_id=member.node_id)
 
     call("begin_restore")
+    call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")
     digest = call("store_blob", b"page", part_type="restored")

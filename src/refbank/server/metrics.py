@@ -24,11 +24,11 @@ _REQUEST_SECONDS = Histogram(
 
 
 @functools.cache
-def _get_series(path: str, status: int) -> tuple[Counter, Histogram]:
+def _get_series(path: str, status: int | str) -> tuple[Counter, Histogram]:
     return _REQUESTS.labels(path, status), _REQUEST_SECONDS.labels(path)
 
 
-def record_request(path: str, status: int, seconds: float) -> None:
+def record_request(path: str, status: int | str, seconds: float) -> None:
     """`path` is the endpoint's template, so the number of label values is bounded."""
     counter, histogram = _get_series(path, status)
     counter.inc()

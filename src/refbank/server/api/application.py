@@ -9,7 +9,13 @@ import time
 
 from aiohttp import BasicAuth, web
 
-from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
+from refbank.errors import (
+    AuthenticationError,
+    NotFoundError,
+    RefbankError,
+    ReviewError,
+    UnavailableError,
+)
 from refbank.protocol.credentials import verify_token
 from refbank.protocol.messages import Credential, ErrorResponse, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
@@ -26,6 +32,8 @@ from refbank.server.api.requests import (
     read_body,
 )
 from refbank.server.api.restore import RestoreApi
+from refbank.server.api.review_responses import create_review_response
+from refbank.server.api.reviews import ReviewApi
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
@@ -99,6 +107,9 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
         started_at = time.perf_counter()
         try:
             response = await dispatch_request(request)
+        except ReviewError as error:  # The node has refused nothing, so its status is not counted.
+            record_request(endpoint.path, error.code, time.perf_counter() - started_at)
+            return create_review_response(error, is_upload=endpoint.method == "POST")
         except RefbankError as error:
             response = _create_error_response(error)
         except OSError as error:
@@ -124,6 +135,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ShardScoreApi,
         ScoreApi,
         ContributionApi,
+        ReviewApi,
         VersionApi,
         AdministrationApi,
         RestoreApi,

@@ -11,7 +11,13 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta
 
-from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    ReviewError,
+)
 from refbank.protocol.ledger import ContributionQuery, Receipt, Retraction
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
@@ -30,6 +36,7 @@ from refbank.server.api.requests import (
     read_body,
     read_message,
 )
+from refbank.server.api.review_responses import ResendDelays
 from refbank.server.api.routes import (
     CONTRIBUTORS,
     EVERYONE,
@@ -41,6 +48,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.ingest import Ingest
+from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.node import Node
 from refbank.server.scoring.service import check_extractor
 from refbank.vectors import convert_to_rows
@@ -63,7 +71,8 @@ class Admission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ContributionApi:
     def __init__(self, node: Node) -> None:
-        self._node = node
+        self._node, self._signer = node, ReceiptSigner(node.cluster_secret)
+        self._resend_delays = ResendDelays()
         self._budget = MemoryBudget(3 * _MAX_BODY_BYTES, 30.0)
         # One part type's uploads leave a third of the node's budget to the others.
         self._part_type_budgets: defaultdict[str, MemoryBudget] = defaultdict(
@@ -88,7 +97,7 @@ class ContributionApi:
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Ingest]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        return archive, Ingest(archive, self._node.coordinator, self._node.backlog)
+        return archive, Ingest(archive, self._node.coordinator, self._node.backlog, self._signer)
 
     async def submit_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, ContributionQuery)
@@ -99,6 +108,8 @@ class ContributionApi:
                 f"the credential of station {credential.subject!r} may not contribute as "
                 f"station_id={query.station_id!r}"
             )
+        if query.skip_review and credential.role != "admin":
+            raise AuthenticationError(f"role={credential.role!r} may not set skip_review=true")
         archive, ingest = await self._open_ledger(request)
         check_extractor(archive.part_type, query.extractor_id)
         size = check_body_size(request, _MAX_BODY_BYTES)
@@ -113,11 +124,22 @@ class ContributionApi:
                     f"{MAX_CONTRIBUTION_BYTES} bytes"
                 )
             vectors = await asyncio.to_thread(convert_to_rows, array, archive.part_type.dimension)
-            return create_json_response(await ingest.submit_contribution(query, vectors))
+            try:
+                return create_json_response(await ingest.submit_contribution(query, vectors))
+            except ReviewError:
+                upload_key = (credential.credential_id, archive.name, len(vectors))
+                self._resend_delays.record_refusal(upload_key, time.monotonic())
+                raise
 
     async def check_admission(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, Admission)
         archive, _ = await self._open_ledger(request)
+        upload_key = (request[CREDENTIAL_KEY].credential_id, archive.name, query.row_count)
+        if self._resend_delays.is_delayed(upload_key, time.monotonic()):
+            raise OverloadedError(
+                f"the upload of row_count={query.row_count} to part_type={archive.name!r} is held "
+                "for review or rejected; an administrator finds held uploads with `refbank review`"
+            )
         self._node.backlog.check_admission(archive.part_type, query.row_count)
         return create_json_response(query)
 

@@ -13,6 +13,7 @@ HEADS = "catalog/heads/"
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
 RATES = "catalog/rates/"  # its parts per second at each site
 REVOCATIONS = "catalog/revocations/"
+RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this one restores
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
 CREDENTIALS = "credentials/"
@@ -24,6 +25,9 @@ TAILS = "tail/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit
 LEASES = "leases/"
 HOLDS = "holds/"  # while present, the part type's tail does not grow
+
+REVIEWS = "reviews/"  # everything about held and rejected uploads
+HELD_UPLOADS = "reviews/held/"
 
 
 def format_tail_prefix(part_type: str) -> str:
@@ -44,3 +48,19 @@ def format_retraction_key(part_type: str, contribution_id: str) -> str:
 
 def format_sequence_key(part_type: str, station_id: str, sequence: int) -> str:
     return f"{format_tail_prefix(part_type)}sequences/{station_id}/{sequence}"
+
+
+def format_held_prefix(part_type: str) -> str:
+    return f"{HELD_UPLOADS}{part_type}/"
+
+
+def format_rejected_key(part_type: str, contribution_id: str) -> str:
+    return f"{REVIEWS}rejected/{part_type}/{contribution_id}"
+
+
+def format_reservation_key(part_type: str, station_id: str, sequence: int) -> str:
+    return f"{REVIEWS}sequences/{part_type}/{station_id}/{sequence}"
+
+
+def format_quota_key(part_type: str, station_id: str) -> str:
+    return f"{REVIEWS}quotas/{part_type}/{station_id}"

@@ -24,6 +24,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal
 from refbank.server.ledger.collection import GarbageCollector
 from refbank.server.ledger.entry_copies import EntryCopies, exclude_pending, exclude_published
+from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.prepared_compaction import PreparedCompaction
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.server.ledger.transfers import BlobFetcher
@@ -235,6 +236,10 @@ class Archive:
         manifests = [await self.read_manifest(digest) for digest in digests if digest]
         return {digest for manifest in manifests for digest in manifest.list_recomputable_blobs()}
 
+    async def _list_held_blobs(self) -> list[str]:
+        result = await self._coordinator.store.transact(reads=[keys.format_held_prefix(self.name)])
+        return list_held_blobs(result.records, self.name)
+
     async def reconcile_copies(self) -> Tail:
         """Update `orphans`, delete published copies, and copy and return the tail."""
         while True:
@@ -283,6 +288,9 @@ class Archive:
         version, after_version = self.version, 0 if is_complete else self._repaired_version
         permanent = await asyncio.to_thread(self.store.history.list_permanent_blobs, after_version)
         await self.fetcher.fetch_blobs([*tail.list_blobs(), *permanent])
+        # A held upload is deleted when it is reviewed, and its station can send it again.
+        with contextlib.suppress(MissingBlobError):
+            await self.fetcher.fetch_blobs(await self._list_held_blobs())
         # Recomputable blobs may have left retention on the other nodes; nothing waits for them.
         with contextlib.suppress(MissingBlobError):
             await self.fetcher.fetch_blobs(await self._list_retained_blobs())
@@ -306,6 +314,8 @@ class Archive:
             referenced.update(await self._list_retained_blobs())
             entries = await asyncio.to_thread(self.copies.list_entries)
         referenced.update(entry.blob for entry in entries if isinstance(entry, Contribution))
+        # Read after `version`, so it includes every hold that was conditional on an earlier head.
+        referenced.update(await self._list_held_blobs())
         if head is not None:
             manifest = await self.read_manifest(head.digest)
             referenced.update(self.compaction.list_reserved_blobs(manifest))

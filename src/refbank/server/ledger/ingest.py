@@ -42,6 +42,7 @@ from refbank.server.ledger.ingest_decision import (
     decide_upload,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
+from refbank.server.ledger.tail import ENTRY_DECODER
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -116,6 +117,11 @@ class Ingest:
                 return
         raise OverloadedError(f"part_type={self._name!r} is committing a version; retry shortly")
 
+    async def replicate_tail_entry(self, seen: TransactionResult, key: str) -> None:
+        """Finish the write of an unpublished entry, whose first writer may have crashed."""
+        if key in seen.records:
+            await self._archive.replicate_entries([ENTRY_DECODER.decode(seen.records[key].value)])
+
     # Uploads
 
     async def _find_known_uploads(self, seen: TransactionResult, upload: Upload) -> KnownUploads:
@@ -171,6 +177,7 @@ class Ingest:
         ):
             return None
         trigger_failpoint("ingest-after-ledger-commit")
+        await self._archive.replicate_entries([entry])
         logger.info("acknowledged a contribution", extra={"fields": receipt})
         if held is not None:
             await self.delete_held_blob(held)
@@ -247,6 +254,8 @@ class Ingest:
                 screening = Screening(await self._find_suspicion(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
+                entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
+                await self.replicate_tail_entry(seen, entry_key)
                 return decision
             if decision is Step.HOLD:
                 assert screening is not None and screening.suspicion is not None
@@ -332,7 +341,9 @@ class Ingest:
         while True:
             record, seen = await self._read_record(retraction.contribution_id)
             if record.retraction is not None:
+                await self.replicate_tail_entry(seen, key)
                 return record
             if await self.append_to_tail(seen, {key: msgspec.json.encode(retraction)}):
+                await self._archive.replicate_entries([retraction])
                 logger.info("recorded a retraction", extra={"fields": retraction})
                 return msgspec.structs.replace(record, retraction=retraction)

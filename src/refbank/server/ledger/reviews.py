@@ -59,6 +59,8 @@ class Reviews:
         while True:
             state, seen = await self._read_decision(contribution_id)
             if isinstance(state, Receipt):
+                entry_key = keys.format_contribution_key(self._name, contribution_id)
+                await self._ingest.replicate_tail_entry(seen, entry_key)
                 return state
             review = state.review
             if review.rejection is not None:

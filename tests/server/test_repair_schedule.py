@@ -31,6 +31,7 @@ def test_corruption_found_during_a_complete_repair_causes_another(tmp_path):
     async def maintain_archive():
         archive = Archive("a", store, coordinator, None)
         archive.collect_garbage = AsyncMock()
+        archive._list_held_blobs = AsyncMock(return_value=[])
         for _ in range(4):
             await archive.maintain_archive()
 

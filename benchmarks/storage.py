@@ -21,7 +21,7 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
 from refbank.banks.tasks import TaskTree, plan_merge_tasks
 from refbank.banks.verify import verify_version
-from refbank.protocol.ledger import Contribution, Receipt
+from refbank.protocol.ledger import Contribution, Receipt, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import DEFAULT_EPSILON, PartType
 from refbank.search import ExactIndex, compile_kernels, search_indexes
@@ -45,7 +45,7 @@ class LocalPublisher:
     def __init__(self, dimension: int, capacity: int, shard_count: int, thread_count: int) -> None:
         self._directory = tempfile.TemporaryDirectory()
         self.store, self._thread_count = PartTypeStore(Path(self._directory.name)), thread_count
-        self._part_type = PartType(
+        self.part_type = PartType(
             name="benchmark",
             dimension=dimension,
             capacity=capacity,
@@ -75,14 +75,18 @@ class LocalPublisher:
         output = run_merge_task(self.store.directory, tree.task, roots, self._thread_count)
         return [*(digest for outputs in children for digest in outputs), output]
 
-    def publish_version(self, contributions: Sequence[Contribution]) -> tuple[float, float]:
+    def publish_version(
+        self, contributions: Sequence[Contribution], retractions: Sequence[Retraction] = ()
+    ) -> tuple[float, float]:
         """Return the seconds of the tree and of the draft. Keep only the new version's shards."""
         base, store = self.head, self.store
-        tree = plan_merge_tasks(self._part_type, base, contributions)
-        outputs, tree_seconds = time_call(self._run_tasks, tree)
+        tree = plan_merge_tasks(self.part_type, base, contributions)
+        outputs, tree_seconds = time_call(self._run_tasks, tree) if tree else ([], 0.0)
         version = base.version + 1 if base else 1
-        arguments = (base, version, contributions, (), outputs, time.time(), self._thread_count)
-        self.head, seconds = time_call(build_draft, store.directory, self._part_type, *arguments)
+        arguments = (base, version, contributions, retractions, outputs, time.time())
+        self.head, seconds = time_call(
+            build_draft, store.directory, self.part_type, *arguments, self._thread_count
+        )
         store.append_version(self.head)
         superseded = {*outputs, *(base.list_recomputable_blobs() if base else ())}
         for digest in superseded - set(self.head.list_blobs()):

@@ -58,7 +58,8 @@ class Publisher:
 
     def build_draft(self, contributions=(), retracted=(), base=None, version=None, recompute=False):
         base = base or self.head
-        tree = None if recompute else plan_merge_tasks(self.part_type, base, contributions)
+        retracted_ids = {contribution.receipt.contribution_id for contribution in retracted}
+        tree = plan_merge_tasks(self.part_type, base, contributions, retracted_ids)
         retractions = [
             Retraction(
                 contribution_id=contribution.receipt.contribution_id,
@@ -75,7 +76,7 @@ class Publisher:
             version or (self.head.version + 1 if self.head else 1),
             contributions,
             retractions,
-            self.run_tasks(tree) if tree else [],
+            self.run_tasks(tree) if tree and not recompute else [],
             1.0,
             1,
             recompute=recompute,

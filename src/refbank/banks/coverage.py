@@ -18,8 +18,12 @@ def score_vectors(
     reader: VectorReader,
     vector_ids: VectorIds,
     thread_count: int,
+    top_count: int | None = None,
 ) -> tuple[Distances, VectorIds]:
-    """Return each vector's nearest distance and row; (inf, -1) if the bank is empty."""
+    """Return each vector's nearest distance and row; (inf, -1) if the bank is empty.
+
+    With `top_count`, all but that many farthest vectors of each batch get (nan, -1).
+    """
     distances, nearest_ids = np.full(len(vector_ids), np.inf), np.full(len(vector_ids), -1)
     indexes = [index for index in indexes if index.row_count]
     batch_size = _BATCH_VALUE_COUNT // reader.dimension
@@ -28,6 +32,7 @@ def score_vectors(
         distances[batch], nearest_ids[batch] = search_indexes(
             indexes,
             reader.read_vectors(vector_ids[batch]),
+            top_count=top_count,
             thread_count=thread_count,
         )
     return distances, nearest_ids

@@ -29,7 +29,7 @@ def list_vector_ids(table: ContributionTable) -> VectorIds:
 
 
 def _measure_novelty(distances: Distances, base: Manifest | None) -> Novelty | None:
-    if base is None or base.row_count == 0:
+    if np.isinf(distances).any() or base is None:  # an empty bank, or retracted before the merge
         return None
     return Novelty(
         median_distance=float(np.median(distances)),
@@ -89,6 +89,8 @@ class DraftLedger:
                 retracted_versions[index], new[index] = version, item
         self._new_retractions = tuple(new.values())
         self.new_retracted_ids = list_vector_ids(table[sorted(new)])
+        is_new = table["first_vector_id"] >= self.first_new_id
+        self.new_live_ids = list_vector_ids(table[is_new & (retracted_versions == 0)])
 
     def compute_max_residual(self) -> float:
         """A station's report covers all patches it has withheld so far, so only its last counts."""

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
 from refbank.banks.compaction import Compaction
-from refbank.banks.contributions import CONTRIBUTION_DTYPE
 from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
@@ -29,7 +28,7 @@ from refbank.banks.runs import StoredRun
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.shards import LoadedShard, load_shard
 from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
-from refbank.banks.tasks import MergeTask
+from refbank.banks.tasks import MergeTask, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
 from refbank.coreset import (
     CoverageState,
@@ -87,11 +86,7 @@ def run_merge_task(
     blobs = open_blob_store(directory)
     base = read_manifest(blobs, task.base_digest) if task.base_digest else None
     threshold = base.coverage_radius if base else 0.0
-    table = np.zeros(len(task.leaves), CONTRIBUTION_DTYPE)
-    table[["blob", "first_vector_id", "row_count", "digest_key"]] = [
-        (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
-        for leaf in task.leaves
-    ]
+    table = create_leaf_table(task.leaves)
     reader = VectorReader(blobs, table, task.dimension, thread_count)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
     indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
@@ -204,11 +199,16 @@ def build_draft(
         indexes = _load_indexes(blobs, base.shards, thread_count)
         checkpoint = read_checkpoint(blobs, base)
 
-    new_ids, proposal = np.arange(ledger.first_new_id, ledger.vector_count), None
+    # New vectors that are already retracted are not scored.
+    new_count, live_ids = ledger.vector_count - ledger.first_new_id, ledger.new_live_ids
+    distances, nearest_ids, proposal = np.full(new_count, np.inf), np.full(new_count, -1), None
+    live = live_ids - ledger.first_new_id
     if task_outputs:
-        distances, nearest_ids, proposal = _read_task_outputs(blobs, task_outputs, base, new_ids)
+        distances[live], nearest_ids[live], proposal = _read_task_outputs(
+            blobs, task_outputs, base, live_ids
+        )
     else:
-        distances, nearest_ids = score_vectors(indexes, reader, new_ids, thread_count)
+        distances[live], nearest_ids[live] = score_vectors(indexes, reader, live_ids, thread_count)
     result = repair_bank(
         checkpoint.state,
         indexes,
@@ -243,8 +243,10 @@ def build_draft(
     retraction_gap = base.retraction_gap if base else 0.0
     if len(ledger.new_retracted_ids) and len(row_ids):
         new_indexes = _load_indexes(blobs, layout.shards, thread_count)
-        gaps, _ = score_vectors(new_indexes, reader, ledger.new_retracted_ids, thread_count)
-        retraction_gap += float(gaps.max())
+        gaps, _ = score_vectors(
+            new_indexes, reader, ledger.new_retracted_ids, thread_count, top_count=1
+        )
+        retraction_gap += float(np.nanmax(gaps))
     max_residual = ledger.compute_max_residual()
     residual_radius = max_residual + retraction_gap if max_residual else 0.0
 

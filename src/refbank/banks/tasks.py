@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 
-from refbank.banks.contributions import compute_digest_key
+from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable, compute_digest_key
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
@@ -22,6 +23,16 @@ class Leaf(msgspec.Struct, frozen=True, array_like=True):
     first_vector_id: int
     row_count: int
     digest_key: int
+
+
+def create_leaf_table(leaves: Sequence[Leaf]) -> ContributionTable:
+    """Return a contribution table with the columns that reading the vectors needs."""
+    table = np.zeros(len(leaves), CONTRIBUTION_DTYPE)
+    table[["blob", "first_vector_id", "row_count", "digest_key"]] = [
+        (bytes.fromhex(leaf.blob), leaf.first_vector_id, leaf.row_count, leaf.digest_key)
+        for leaf in leaves
+    ]
+    return table
 
 
 class MergeTask(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,14 +56,21 @@ class TaskTree:
 
 
 def plan_merge_tasks(
-    part_type: PartType, base: Manifest | None, contributions: Sequence[Contribution]
+    part_type: PartType,
+    base: Manifest | None,
+    contributions: Sequence[Contribution],
+    retracted_ids: Collection[str] = (),
 ) -> TaskTree | None:
-    """Return the tasks that merge `contributions` against `base`; None without contributions."""
+    """Return the tasks that merge `contributions` against `base`; None if there are none.
+
+    A contribution whose ID is in `retracted_ids` gets its vector IDs, but no task reads it.
+    """
     leaves, first_vector_id = [], base.vector_count if base else 0
     for contribution in contributions:
         receipt = contribution.receipt
         key = compute_digest_key(receipt.digest)
-        leaves.append(Leaf(contribution.blob, first_vector_id, receipt.row_count, key))
+        if receipt.contribution_id not in retracted_ids:
+            leaves.append(Leaf(contribution.blob, first_vector_id, receipt.row_count, key))
         first_vector_id += receipt.row_count
 
     def plan_subtree(subset: Sequence[Leaf]) -> TaskTree:

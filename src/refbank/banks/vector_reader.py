@@ -84,8 +84,9 @@ class VectorReader:
         self._thread_count = thread_count
         self._blobs, self._table, self.dimension = blobs, table, dimension
         self._first_ids = np.ascontiguousarray(table["first_vector_id"])
-        first_id = int(self._first_ids[0]) if len(table) else 0
-        self._id_range = range(first_id, first_id + int(table["row_count"].sum()))
+        self._id_range = range(0)
+        if len(table):
+            self._id_range = range(self._first_ids[0], self._first_ids[-1] + table["row_count"][-1])
         self._get_file = functools.lru_cache(_CACHED_FILE_COUNT)(self._describe_file)
 
     def _describe_file(self, owner: int) -> tuple[str, bytes]:

@@ -69,8 +69,9 @@ def repair_bank(
 
     `bank_indexes` hold exactly the members of `state`. The new vectors have the IDs from
     `state.vector_count` on, and `new_distances` and `new_nearest_ids` are their search results
-    in that bank: (inf, -1) if it is empty. The vectors of `proposal`, a summary of new vectors
-    against the same bank, are inserted first. Inputs from another bank raise `RefbankError`.
+    in that bank: (inf, -1) if it is empty, or for a retracted vector. The vectors of `proposal`, a
+    summary of new vectors against the same bank, are inserted first. Inputs from another bank
+    raise `RefbankError`.
     """
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
@@ -81,7 +82,8 @@ def repair_bank(
             f"{bank.members.count} members of the coverage state"
         )
     new_ids = state.vector_count + np.arange(len(new_distances))
-    bank.add_resident(Assignments(new_ids, new_nearest_ids, new_distances), bank.indexes.epoch)
+    new = Assignments(new_ids, new_nearest_ids, new_distances)
+    bank.add_resident(new.select(~np.isin(new_ids, retracted_ids)), bank.indexes.epoch)
     bank.check_covering_rows()
     if proposal is not None:
         _check_proposal(proposal, state.vector_count, new_distances)

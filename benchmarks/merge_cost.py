@@ -82,7 +82,9 @@ def measure_kind(kind, state, options):
     publisher = LocalPublisher(DIMENSION, capacity[state], 2, options.thread_count)
     if state != "empty":
         input_count = bank_count * 5 // 4 if state == "full" else bank_count
-        publisher.publish_version(upload_rows(publisher, options.profile, "healthy", input_count, 0))
+        publisher.publish_version(
+            upload_rows(publisher, options.profile, "healthy", input_count, 0)
+        )
     contributions = upload_rows(publisher, options.profile, kind, new_count, 1)
     worst_seconds, sampled_seconds = estimate_seconds(
         publisher, contributions, options.thread_count

@@ -25,6 +25,7 @@ class Publisher:
             group="main",
         )
         self.head = self.compaction = None
+        self.may_compact = True
         self.vectors = {}  # by contribution ID
         self.rng = np.random.default_rng(0)
 
@@ -81,6 +82,7 @@ class Publisher:
             1,
             recompute=recompute,
             compaction=self.compaction,
+            may_compact=self.may_compact,
         )
 
     def prepare_compaction(self):

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from refbank.banks.compaction import BankLayout, Compaction, needs_new_base, needs_new_router
+from refbank.banks.disk_space import check_spare_space
 from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.row_changes import subtract_ids
 from refbank.banks.shards import (
@@ -57,8 +58,16 @@ class LayoutWriter:
         read_vectors: Callable[[VectorIds], Vectors],
         thread_count: int,
         shard_cache: dict[str, LoadedShard] | None = None,
+        *,
+        may_compact: bool = True,
+        keeps_disk_reserve: bool = False,
     ) -> None:
-        """`shard_cache` receives each shard that gets a new base, under that base's digest."""
+        """`shard_cache` receives each shard that gets a new base, under that base's digest.
+
+        Without `may_compact`, changes of any size are written as deltas. With
+        `keeps_disk_reserve`, a base that does not fit the spare space raises an OSError.
+        """
+        self._may_compact, self._keeps_disk_reserve = may_compact, keeps_disk_reserve
         self._blobs, self._part_type = blobs, part_type
         self._read_vectors, self._thread_count = read_vectors, thread_count
         self._shard_cache = shard_cache
@@ -83,6 +92,9 @@ class LayoutWriter:
             thread_count=self._thread_count,
             query_sample=self._sample_rows(bank_row_ids, COMPONENT_SAMPLE_ROWS),
         )
+        if self._keeps_disk_reserve:
+            byte_count = sum(array.nbytes for array in index.get_arrays().values())
+            check_spare_space(self._blobs.directory, byte_count)
         layout = write_base(self._blobs, index)
         if self._shard_cache is not None:
             self._shard_cache[layout.base] = LoadedShard(layout, index)
@@ -157,7 +169,7 @@ class LayoutWriter:
         changed_count = len(added_ids) + sum(map(len, removed))
         change_count = base.router_change_count + changed_count
         # Every replica would take about as long to index such deltas as new bases take here.
-        compacts = changed_count > MAX_DELTA_FRACTION * len(row_ids)
+        compacts = self._may_compact and changed_count > MAX_DELTA_FRACTION * len(row_ids)
         if compacts and change_count > base.router_row_count:
             return self.create_layout(row_ids)
         added = self._split_rows(Router.decode(self._blobs.read(base.router)), added_ids)
@@ -190,9 +202,8 @@ def prepare_compaction(
     """Write the bases and the router that the committed version `source` needs."""
     store = PartTypeStore(directory)
     store.extend_history(source)
-    writer = LayoutWriter(
-        store.blobs, part_type, functools.partial(read_vectors, store), thread_count
-    )
+    read_rows = functools.partial(read_vectors, store)
+    writer = LayoutWriter(store.blobs, part_type, read_rows, thread_count, keeps_disk_reserve=True)
     row_ids = read_row_ids(store, source)
     if needs_new_router(source):
         layout = writer.create_layout(row_ids)

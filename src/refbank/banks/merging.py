@@ -167,6 +167,7 @@ def build_draft(
     *,
     recompute: bool = False,
     compaction: Compaction | None = None,
+    may_compact: bool = True,
 ) -> Manifest:
     """Write a certified draft of `version` and return its manifest.
 
@@ -174,6 +175,7 @@ def build_draft(
     the planned tree in post-order; without them, the new vectors are scored here. With
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
+    With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
     """
     store = _open_store(directory)
     blobs = store.blobs
@@ -226,7 +228,9 @@ def build_draft(
 
     row_ids = result.state.get_member_ids()
     changes = result.state.compare_members(checkpoint.state)
-    writer = LayoutWriter(blobs, part_type, reader.read_vectors, thread_count, _cached_shards)
+    writer = LayoutWriter(
+        blobs, part_type, reader.read_vectors, thread_count, _cached_shards, may_compact=may_compact
+    )
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
     elif compaction and _can_adopt(compaction, store, base):

@@ -61,6 +61,10 @@ class Tail:
     def list_entries(self) -> list[Entry]:
         return [*self.contributions, *self.retractions]
 
+    @property
+    def retracted_ids(self) -> set[str]:
+        return {retraction.contribution_id for retraction in self.retractions}
+
     def list_blobs(self) -> list[str]:
         return [contribution.blob for contribution in self.contributions]
 

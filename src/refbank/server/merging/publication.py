@@ -139,7 +139,9 @@ class Publication:
         task_outputs = []
         if not recompute:
             await archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
-            if tree := plan_merge_tasks(archive.part_type, base, new.contributions):
+            if tree := plan_merge_tasks(
+                archive.part_type, base, new.contributions, new.retracted_ids
+            ):
                 segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
                 bank_blobs = [base.digest, *segments] if base else []
                 task_outputs = await services.tree_runner.run_tree(

@@ -1,0 +1,30 @@
+"""The disk space that a compaction may take. This module does not import Numba."""
+
+from __future__ import annotations
+
+import shutil
+from pathlib import Path
+
+# Left for acknowledgements, the metadata store and the deltas that publish them.
+_RESERVE_FRACTION = 0.2  # of a small disk
+_MAX_RESERVE_BYTES = 6 * 2**30  # a full merge backlog and its delta
+
+
+class InsufficientSpaceError(OSError):
+    """A compaction would leave less than the reserve free. The disk itself is not full."""
+
+
+def estimate_base_bytes(row_count: int, dimension: int) -> int:
+    """Return the size of shard bases: the float32 rows, their codes and their IDs."""
+    return row_count * (5 * dimension + 100)
+
+
+def check_spare_space(directory: Path, byte_count: int) -> None:
+    """Raise InsufficientSpaceError unless writing `byte_count` bytes leaves the reserve free."""
+    usage = shutil.disk_usage(directory)
+    reserve_bytes = int(min(_RESERVE_FRACTION * usage.total, _MAX_RESERVE_BYTES))
+    if byte_count + reserve_bytes > usage.free:
+        raise InsufficientSpaceError(
+            f"the disk has {usage.free / 1e6:,.0f} MB free; compaction needs "
+            f"{byte_count / 1e6:,.0f} MB, and leaves {reserve_bytes / 1e6:,.0f} MB for uploads"
+        )

@@ -1,0 +1,87 @@
+"""Work that a merge skips, the sample behind its cost estimate, and the disk that it may take."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from refbank.banks import cost_sampling, merging
+from refbank.banks.contributions import compute_digest_key
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.banks.export import read_row_ids
+from refbank.banks.tasks import Leaf
+from refbank.banks.verify import verify_version
+
+
+@pytest.mark.parametrize("bank_row_count", [0, 50, 300])
+@pytest.mark.parametrize("retracted_indices", [[0], [1], [2], [0, 1, 2]])
+def test_a_new_contribution_that_is_already_retracted_is_not_merged(
+    publisher, monkeypatch, bank_row_count, retracted_indices
+):
+    if bank_row_count:
+        publisher.publish_random_rows(bank_row_count)
+    contributions = [publisher.create_contribution(40) for _ in range(3)]
+    scored_ids, score_vectors = [], merging.score_vectors
+
+    def record_scores(indexes, reader, vector_ids, thread_count, top_count=None):
+        scored_ids.extend(vector_ids if top_count is None else [])
+        return score_vectors(indexes, reader, vector_ids, thread_count, top_count)
+
+    monkeypatch.setattr(merging, "score_vectors", record_scores)
+    head = publisher.publish_version(contributions, [contributions[i] for i in retracted_indices])
+    new_ids = bank_row_count + np.arange(120).reshape(3, 40)
+    assert scored_ids == np.delete(new_ids, retracted_indices, axis=0).ravel().tolist()
+    row_ids, vectors = read_row_ids(publisher.store, head), publisher.get_all_vectors()
+    assert not np.isin(new_ids[retracted_indices], row_ids).any()
+    assert head.vector_count == bank_row_count + 120
+    assert verify_version(publisher.store, head, 1).passed
+    if len(row_ids):
+        offsets = vectors[new_ids[retracted_indices].ravel(), None] - vectors[row_ids]
+        expected_gap = np.linalg.norm(offsets, axis=2).min(axis=1).max()
+        assert head.retraction_gap == pytest.approx(expected_gap, rel=1e-5)
+
+
+def test_the_cost_sample_holds_bank_rows_and_uploads_and_no_row_finds_itself(
+    publisher, monkeypatch
+):
+    publisher.publish_random_rows(80)
+    searches, search_indexes = [], cost_sampling.search_indexes
+
+    def record_search(indexes, queries, **options):
+        distances, _ = search_indexes(indexes, queries, **options)
+        searches.append((indexes[0].row_count, len(queries), distances.min() > 0))
+
+    monkeypatch.setattr(cost_sampling, "search_indexes", record_search)
+    monkeypatch.setattr(cost_sampling.time, "thread_time", itertools.count().__next__)
+    uploads = []
+    for row_count in (20, 10, 30):
+        contribution = publisher.create_contribution(row_count)
+        key = compute_digest_key(contribution.receipt.digest)
+        uploads.append(Leaf(contribution.blob, 0, row_count, key))
+        pair_seconds = cost_sampling.measure_pair_seconds(
+            publisher.store.directory, 8, publisher.head, uploads, [contribution.blob]
+        )
+    # The second upload is too small to redraw the sample.
+    assert searches == [(100, 20, True), (100, 10, True), (140, 30, True)]
+    assert pair_seconds == {contribution.blob: pytest.approx(1 / 30 / 140)}
+
+
+def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(
+    create_publisher, monkeypatch
+):
+    publisher = create_publisher(capacity=1000)
+    first = publisher.publish_random_rows(100)
+    publisher.may_compact = False
+    head = publisher.publish_random_rows(400)
+    assert [shard.base for shard in head.shards] == [shard.base for shard in first.shards]
+    assert verify_version(publisher.store, head, 1).passed
+
+    usage = SimpleNamespace(total=10**9, free=2 * 10**8 + 1000)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
+    digests = set(publisher.store.blobs.list_digests())
+    with pytest.raises(InsufficientSpaceError, match="leaves 200 MB for uploads"):
+        publisher.prepare_compaction()
+    assert set(publisher.store.blobs.list_digests()) == digests
+    usage.free += 10**7
+    assert publisher.prepare_compaction().shards

@@ -281,6 +281,20 @@ class History:
         end = bisect.bisect_right(rows["version"], version)
         return self._read_records(rows[start:end][:limit], version)
 
+    def list_station_changes(
+        self, station_id: str, after_version: int, contribution_ids: Sequence[str]
+    ) -> list[ContributionRecord]:
+        """Return the station's records that a later version adds or retracts, or that are named."""
+        rows = self._select_station(station_id)
+        id_keys = np.array([compute_id_key(item) for item in contribution_ids], "S16")
+        is_changed = np.maximum(rows["version"], rows["retracted_version"]) > after_version
+        return self._read_records(rows[is_changed | np.isin(rows["id_key"], id_keys)])
+
+    def list_station_ids(self) -> list[str]:
+        """Return the stations in the order of their indices."""
+        with self._lock:
+            return list(self._station_indices)
+
     def list_stations(self) -> list[StationStatus]:
         with self._lock:
             table, station_ids = self._table, list(self._station_indices)

@@ -82,7 +82,9 @@ class StorageNode:
         )
         await runner.setup()
         self._stack.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, "127.0.0.1", urlsplit(self.config.member.url).port).start()
+        await web.TCPSite(
+            runner, self.config.listen_host, urlsplit(self.config.member.url).port
+        ).start()
         self.task = asyncio.create_task(self.admission.run())
 
     def find_etcd(self):

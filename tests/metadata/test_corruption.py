@@ -1,4 +1,4 @@
-"""A corrupt or failing etcd member is replaced, and a healthy one never is."""
+"""A corrupt etcd member is replaced, and a healthy one never is."""
 
 import asyncio
 import shutil
@@ -197,13 +197,16 @@ async def test_long_pause_of_the_node_is_not_a_failure_of_etcd(create_cluster, m
         assert [node.find_etcd() for node in cluster.nodes] == processes
 
 
-async def test_unresponsive_etcd_is_replaced(create_cluster, monkeypatch):
+async def test_unresponsive_etcd_restarts_with_its_directory(create_cluster, monkeypatch):
     monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
     monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 5.0)
     async with create_cluster(3) as cluster:
         await cluster.start(*cluster.nodes)
         node = cluster.nodes[0]
         values = await cluster.write_values(node, "committed")
-        node.find_etcd().suspend()
-        await cluster.wait_until(lambda: node.repair_count and node.admission.is_admitted)
+        for _ in range(2):
+            (process := node.find_etcd()).suspend()
+            await cluster.wait_until(lambda: not node.admission.is_admitted)
+            await cluster.wait_until_admitted(node)
+            assert not process.is_running() and node.repair_count == 0
         await cluster.check_values(values, node)

@@ -104,10 +104,12 @@ async def test_every_etcd_port_requires_a_client_certificate(create_cluster):
     async with create_cluster(1) as cluster:
         await cluster.start(node := cluster.nodes[0])
         member = node.config.member
-        private_url = node.admission._etcd_member._etcd.client_url
+        etcd = node.admission._etcd_member._etcd
+        assert etcd.client_socket_path.parent.stat().st_mode & 0o077 == 0
+        assert node.find_etcd().net_connections("inet") == []
         context = ssl.create_default_context(cafile=node.config.ca_certificate)
         client = EtcdClient(list, context)
-        for url in (member.etcd_client_url, member.etcd_peer_url, private_url):
+        for url in (member.etcd_client_url, member.etcd_peer_url):
             with pytest.raises(UnavailableError, match=r"did not answer|is unreachable"):
                 await client.post_request(url, "kv/txn", {})
         await client.close()

@@ -91,6 +91,8 @@ class Node:
             self.coordinator, self.transport, placement, self.host, executor
         )
         self.reporter = Reporter(self.coordinator, self.scoring)
+        if self.admission is not None:
+            self.reporter.add_problem_source(self.admission.list_etcd_problems)
 
         self.backlog, self._workers = Backlog(self.coordinator), WorkerPool()
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)

@@ -16,14 +16,20 @@ from refbank.errors import UnavailableError
 T = TypeVar("T")
 Json = dict[str, Any]
 
+SOCKET_SCHEME = "unix:"  # prefixes the path of a Unix socket to form an endpoint
 REQUEST_TIMEOUT_SECONDS = 4.0
 _CONNECT_TIMEOUT_SECONDS = 1.0
 _HEDGE_DELAY_SECONDS = 0.7
 _ELECTION_WAIT_SECONDS = 2.5
 _RETRY_DELAY_SECONDS = 0.2
 _DEMOTION_SECONDS = 10.0
-# etcd returns these errors before it proposes the request to the Raft log.
-_REJECTION_MESSAGES = ("no leader", "not supported for learner", "too many requests")
+# These errors are returned before the request is proposed to the Raft log.
+_REJECTION_MESSAGES = (
+    "no leader",
+    "not supported for learner",
+    "too many requests",
+    "to no storage node",
+)
 
 
 class RequestRejectedError(UnavailableError):
@@ -36,28 +42,41 @@ class EtcdClient:
     ) -> None:
         """`get_endpoints` returns client URLs in order of preference."""
         self._get_endpoints, self._ssl_context = get_endpoints, ssl_context
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[str | None, aiohttp.ClientSession] = {}  # by socket path
         self._demoted_until: dict[str, float] = {}
+
+    def _get_session(self, socket_path: str | None) -> aiohttp.ClientSession:
+        if socket_path not in self._sessions:
+            # With a shared limit, one unresponsive member could occupy every connection.
+            options: Json = {"keepalive_timeout": 60, "limit": 0, "limit_per_host": 100}
+            self._sessions[socket_path] = aiohttp.ClientSession(
+                connector=aiohttp.UnixConnector(socket_path, **options)
+                if socket_path
+                else aiohttp.TCPConnector(ssl=self._ssl_context, **options),
+                headers={"Grpc-Metadata-hasleader": "true"},
+                timeout=aiohttp.ClientTimeout(total=None, connect=_CONNECT_TIMEOUT_SECONDS),
+            )
+        return self._sessions[socket_path]
 
     async def post_request(
         self, endpoint: str, path: str, body: Json, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> Json:
         """Send one request to one member, which refuses it at once if it has no leader."""
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                # With a shared limit, one unresponsive member could occupy every connection.
-                connector=aiohttp.TCPConnector(
-                    ssl=self._ssl_context, keepalive_timeout=60, limit=0, limit_per_host=100
-                ),
-                headers={"Grpc-Metadata-hasleader": "true"},
-                timeout=aiohttp.ClientTimeout(total=None, connect=_CONNECT_TIMEOUT_SECONDS),
-            )
+        data = msgspec.json.encode(body)
+        content = await self.send_request(endpoint, f"/v3/{path}", data, timeout_seconds)
+        return msgspec.json.decode(content, type=Json)
+
+    async def send_request(
+        self, endpoint: str, path: str, data: bytes | None, timeout_seconds: float
+    ) -> bytes:
+        """Send a POST request, or a GET request if `data` is None."""
+        is_socket = endpoint.startswith(SOCKET_SCHEME)
+        session = self._get_session(endpoint.removeprefix(SOCKET_SCHEME) if is_socket else None)
+        url = ("http://localhost" if is_socket else endpoint) + path
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._session.post(
-                    f"{endpoint}/v3/{path}", data=msgspec.json.encode(body)
-                ) as response,
+                session.request("GET" if data is None else "POST", url, data=data) as response,
             ):
                 content = await response.read()
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
@@ -66,7 +85,7 @@ class EtcdClient:
             cause = str(error) or type(error).__name__
             raise UnavailableError(f"etcd at {endpoint} did not answer: {cause}") from error
         if response.status == 200:
-            return msgspec.json.decode(content, type=Json)
+            return content
         message = content.decode(errors="replace")
         is_rejected = any(rejection in message for rejection in _REJECTION_MESSAGES)
         error_type = RequestRejectedError if is_rejected else UnavailableError
@@ -135,6 +154,5 @@ class EtcdClient:
         raise RequestRejectedError(errors[0] if errors else "no member has an etcd URL")
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        while self._sessions:
+            await self._sessions.popitem()[1].close()

@@ -21,7 +21,7 @@ from aiohttp import web
 
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.messages import Member
+from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
 from refbank.server.admission.etcd_cluster import EtcdCluster
 from refbank.server.admission.etcd_member import EtcdMember
@@ -29,6 +29,7 @@ from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME
 from refbank.server.admission.etcd_verification import DIGEST_PATH
 from refbank.server.admission.exchange import EXCHANGE_PATH, ProgressExchange
 from refbank.server.admission.membership import REPAIR_PATH, Membership
+from refbank.server.admission.node_certificates import KEY_DIGESTS_PATH, NodeCertificates
 from refbank.server.admission.progress import Progress, StaleDiskError
 from refbank.server.admission.state import StateFile
 from refbank.server.admission.stores import (
@@ -72,7 +73,9 @@ class Admission:
         self._is_checked = False
         self._etcd_cluster: EtcdCluster | None = None
         self._etcd_member: EtcdMember | None = None
+        self._certificates = NodeCertificates(config, transport, get_members)
         self.routes = [
+            web.get(KEY_DIGESTS_PATH, self._certificates.answer_key_digests),
             web.post(EXCHANGE_PATH, self._exchange.answer_exchange),
             web.post(REPAIR_PATH, self._answer_repair),
         ]
@@ -84,7 +87,12 @@ class Admission:
             self._etcd_cluster = EtcdCluster(client)
             if config.member.is_voter:
                 self._etcd_member = EtcdMember(
-                    config, transport, self._exchange, self._state_file, self._etcd_cluster
+                    config,
+                    transport,
+                    self._exchange,
+                    self._state_file,
+                    self._etcd_cluster,
+                    self._certificates.is_node_certificate,
                 )
                 self.routes.append(web.post(DIGEST_PATH, self._etcd_member.answer_digest))
         self._membership = Membership(
@@ -100,6 +108,9 @@ class Admission:
     def is_admitted(self) -> bool:
         """Whether the node votes and counts toward blob majorities."""
         return self._exchange.is_admitted and self._exchange.staleness is None
+
+    def list_etcd_problems(self) -> list[Problem]:
+        return self._etcd_member.list_problems() if self._etcd_member else []
 
     async def add_member(self, member: Member) -> None:
         await self._membership.add_member(member)
@@ -127,6 +138,7 @@ class Admission:
         finally:
             self._set_admitted(False)
             await self._exchange.close()
+            await self._certificates.close()
             if self._etcd_cluster is not None:
                 await self._etcd_cluster.close()
 

@@ -18,7 +18,7 @@ class RaftMember(msgspec.Struct, frozen=True, kw_only=True):
         return self.peer_urls[0]
 
 
-def _decode_members(response: Json) -> list[RaftMember]:
+def decode_members(response: Json) -> list[RaftMember]:
     return msgspec.convert(response["members"], list[RaftMember])
 
 
@@ -33,7 +33,7 @@ class EtcdCluster:
             return await self._client.post_request(endpoint, "cluster/member/list", {})
 
         response = await self._client.call_any_member(read_from_member, is_idempotent=True)
-        return _decode_members(response)
+        return decode_members(response)
 
     async def _change_members(self, action: str, body: Json) -> Json:
         return await self._client.call_any_member(
@@ -44,7 +44,7 @@ class EtcdCluster:
     async def add_learner(self, peer_url: str) -> list[RaftMember]:
         """Return the new membership list."""
         body = {"peerURLs": [peer_url], "isLearner": True}
-        return _decode_members(await self._change_members("add", body))
+        return decode_members(await self._change_members("add", body))
 
     async def promote_learner(self, member: RaftMember) -> None:
         """Raises UnavailableError until the learner has caught up with the leader."""

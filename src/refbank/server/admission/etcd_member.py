@@ -14,23 +14,34 @@ from urllib.parse import urlsplit
 import msgspec
 from aiohttp import web
 
-from refbank.errors import UnavailableError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.messages import Member
+from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
-from refbank.server.admission.client_proxy import open_client_proxy
 from refbank.server.admission.etcd_cluster import EtcdCluster, RaftMember
-from refbank.server.admission.etcd_process import (
-    ETCD_DIRECTORY_NAME,
-    EtcdProcess,
-    find_etcd_program,
-    start_etcd,
+from refbank.server.admission.etcd_failures import (
+    EtcdFailure,
+    compute_restart_delay_seconds,
+    describe_failure,
+    is_following_log,
+    may_discard_directory,
 )
+from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
 from refbank.server.admission.etcd_verification import Probe, compute_digest, verify_database
+from refbank.server.admission.etcd_version import (
+    check_versions,
+    parse_version,
+    read_cluster_version,
+    read_program_version,
+    record_cluster_version,
+)
 from refbank.server.admission.exchange import ProgressExchange
+from refbank.server.admission.peer_links import PeerLinks
+from refbank.server.admission.peer_proxy import start_peer_proxy
 from refbank.server.admission.progress import StaleDiskError
 from refbank.server.admission.state import EtcdOrigin, StateFile
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.admission.tls_proxy import IsAllowed, create_server_context, open_tls_proxy
 from refbank.server.admission.wal import (
     LogScrubber,
     WalChecksum,
@@ -44,12 +55,13 @@ from refbank.server.config import NodeConfig
 from refbank.storage.etcd_store import encode_transaction
 
 VERIFICATION_INTERVAL_SECONDS = 30.0
-# How long the member may fail while the others have a quorum, before it is replaced.
+# How long the member may fail while the others have a quorum, before it is restarted.
 MAX_FAILURE_SECONDS = 30.0
 _MIN_FAILURE_COUNT = 4
 _MAX_EXIT_COUNT = 3
 _MAX_LEARNER_SECONDS = 60.0
-_RESTART_DELAY_SECONDS = 0.3
+_MIN_REPORTED_START_COUNT = 3
+_POLL_INTERVAL_SECONDS = 0.3
 _DEFRAGMENT_TIMEOUT_SECONDS = 120.0
 
 logger = logging.getLogger(__name__)
@@ -79,8 +91,11 @@ class EtcdMember:
         exchange: ProgressExchange,
         state_file: StateFile,
         cluster: EtcdCluster,
+        is_allowed: IsAllowed,
     ) -> None:
-        find_etcd_program(config)
+        """`is_allowed` decides which certificates may connect to etcd's two ports."""
+        read_program_version(config)
+        self._is_allowed, self._links = is_allowed, PeerLinks(config.node_id, exchange)
         self._config, self._transport, self._exchange = config, transport, exchange
         self._state_file, self._cluster = state_file, cluster
         self.directory = config.data_directory / ETCD_DIRECTORY_NAME
@@ -88,7 +103,9 @@ class EtcdMember:
         self._peer_url = config.member.etcd_peer_url
         self._etcd: EtcdProcess | None = None
         self._wal_reader: WalReader | None = None
-        self._exit_count = self._timeout_count = 0  # since the database was last verified
+        # Since the database was last verified:
+        self._exit_count = self._timeout_count = self._start_count = 0
+        self._failure: str | None = None
         self._is_verified = False
         self._learner_seen_at: dict[str, float] = {}
 
@@ -159,40 +176,74 @@ class EtcdMember:
             raise UnavailableError(f"etcd is not running on node {self._config.node_id}")
         return web.Response(body=msgspec.json.encode(await compute_digest(self._etcd, probe)))
 
+    def list_problems(self) -> list[Problem]:
+        problems = self._links.list_problems()
+        if self._failure is not None and self._start_count >= _MIN_REPORTED_START_COUNT:
+            problems.append(Problem("etcd_failing", self._config.node_id, self._failure))
+        return problems
+
     async def run_member(self, set_admitted: Callable[[bool], None]) -> NoReturn:
         """Keep etcd running. Raises StaleDiskError if the member must be replaced."""
         self._exit_count = 0
         while True:
+            if self._start_count:
+                await asyncio.sleep(compute_restart_delay_seconds(self._start_count - 1))
+            self._start_count += 1
             try:
                 await self._check_wal()
-                suspicion = await self._run_process(set_admitted)
-                if suspicion is not None:
-                    # A suspicion may be wrong, or shared by all members. Removal proves that the
-                    # others have a quorum without this one; otherwise etcd starts again.
-                    await self._remove_own_member(await self._cluster.list_members())
-                    raise StaleDiskError(suspicion)
-                if self._exit_count:  # etcd 3.5 exits at once if its ID has been removed.
-                    await self._check_own_member()
+                await asyncio.to_thread(self._check_version)
+                failure = await self._run_process(set_admitted)
+            except (RefbankError, OSError) as error:
+                if str(error) != self._failure:
+                    logger.warning("etcd cannot run: %s", error)
+                self._failure = str(error)
+                continue
+            try:
+                await self._judge_failure(failure)
             except (UnavailableError, OSError) as error:
                 log_failure("supervising etcd", error)
-            await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
-    async def _run_process(self, set_admitted: Callable[[bool], None]) -> str | None:
-        """Run etcd once. Return a description if it failed in a way that suggests bad data."""
+    def _check_version(self) -> None:
+        """The program may have been replaced since the node started."""
+        check_versions(read_program_version(self._config), read_cluster_version(self.directory))
+
+    async def _judge_failure(self, failure: EtcdFailure) -> None:
+        """Raises StaleDiskError if the directory is to be discarded. Otherwise etcd restarts."""
+        self._failure = describe_failure(failure)
+        if failure.cause not in ("corruption", "unknown"):
+            self._exit_count = 0
+            return
+        self._exit_count += 1
+        own = await self._check_own_member()  # etcd 3.5 exits at once if its ID has been removed.
+        holds_votes = not own.is_learner and bool(list_wal_files(self.directory))
+        is_confirmed = failure.is_timeout or self._exit_count >= _MAX_EXIT_COUNT
+        if is_confirmed and may_discard_directory(failure.cause, holds_votes=holds_votes):
+            # All members may share the failure. Removal proves that the others have a quorum
+            # without this one; otherwise etcd starts again.
+            await self._cluster.remove_member(own)
+            raise StaleDiskError(f"etcd keeps failing: {failure.message}")
+
+    async def _run_process(self, set_admitted: Callable[[bool], None]) -> EtcdFailure:
+        """Run etcd until it fails."""
         state = self._state_file.state
         assert state.etcd_origin is not None and state.progress is not None
         origin = state.etcd_origin
         if origin.cluster_state == "existing" and not list_wal_files(self.directory):
             # etcd exits unless the list is current, and another node may be rejoining too.
             origin = self._create_learner_origin(await self._cluster.list_members())
-        async with start_etcd(self._config, self.directory, origin, state.progress.epoch) as etcd:
+        async with (
+            start_etcd(self._config, self.directory, origin, state.progress.epoch) as etcd,
+            start_peer_proxy(self._config, etcd.peer_socket_path, self._is_allowed) as admit_peers,
+        ):
             self._etcd, self._is_verified = etcd, False
             try:
                 return await run_until_first_ends(
-                    self._watch_exit(etcd),
+                    etcd.wait_for_exit(),
+                    admit_peers(),
                     self._watch_responsiveness(etcd),
                     self._serve_clients(etcd, set_admitted),
                     self._scrub_log(),
+                    self._links.watch_links(etcd),
                 )
             except asyncio.CancelledError:
                 if self._exchange.staleness is None:
@@ -202,28 +253,30 @@ class EtcdMember:
                 self._etcd = self._wal_reader = None
                 set_admitted(False)
 
-    async def _watch_exit(self, etcd: EtcdProcess) -> str | None:
-        may_be_corrupt = await etcd.wait_for_exit()
-        self._exit_count = self._exit_count + 1 if may_be_corrupt else 0
-        if self._exit_count < _MAX_EXIT_COUNT:
-            return None
-        return f"etcd exited {self._exit_count} times in a row"
-
-    async def _watch_responsiveness(self, etcd: EtcdProcess) -> str:
+    async def _watch_responsiveness(self, etcd: EtcdProcess) -> EtcdFailure:
         """Promote this member if it is a learner. Return once it alone keeps failing."""
         # Elapsed time alone would also count a pause of the whole machine as a failure.
-        responsive_at, failure_count = time.monotonic(), 0
+        responsive_at = time.monotonic()
+        index_samples: list[tuple[int, int] | None] = []  # one for each failure
         # The timeout doubles, so that a learner on a slow link finally receives its snapshot.
         timeout_seconds = MAX_FAILURE_SECONDS * 2**self._timeout_count
         while (
-            failure_count < _MIN_FAILURE_COUNT or time.monotonic() - responsive_at < timeout_seconds
+            len(index_samples) < _MIN_FAILURE_COUNT
+            or time.monotonic() - responsive_at < timeout_seconds
         ):
-            await asyncio.sleep(1.0 if self._is_verified else _RESTART_DELAY_SECONDS)
-            failure_count += 1
+            await asyncio.sleep(1.0 if self._is_verified else _POLL_INTERVAL_SECONDS)
             if self._is_verified or not await self._is_failing_alone(etcd):
-                responsive_at, failure_count = time.monotonic(), 0
+                responsive_at, index_samples = time.monotonic(), []
+            else:
+                index_samples.append(await etcd.read_log_indexes())
         self._timeout_count += 1
-        return f"etcd failed for {timeout_seconds:g} s while the other members had a quorum"
+        # A restart comes first: it cures a process that merely hangs.
+        is_corrupt = self._timeout_count > 1 and is_following_log(
+            index_samples[-_MIN_FAILURE_COUNT:]
+        )
+        message = f"it executed nothing for {timeout_seconds:g} s while the others had a quorum"
+        logger.warning("stopping etcd: %s", message)
+        return EtcdFailure("corruption" if is_corrupt else "unknown", message, is_timeout=True)
 
     async def _check_own_member(self) -> RaftMember:
         """Return this node's entry in etcd's list. Raises StaleDiskError if the log is not its."""
@@ -285,7 +338,14 @@ class EtcdMember:
         self._wal_reader = WalReader(self.directory)
         port = urlsplit(self._config.member.etcd_client_url).port
         assert port is not None
-        async with open_client_proxy(self._config.listen_host, port, etcd.client_port):
+        config = self._config
+        context = create_server_context(
+            config.ca_certificate, config.certificate, config.private_key
+        )
+        # etcd must run to have its database compared, but must not answer clients until it matches.
+        async with open_tls_proxy(
+            config.listen_host, port, etcd.client_socket_path, context, self._is_allowed
+        ):
             set_admitted(True)
             while True:
                 await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
@@ -297,7 +357,12 @@ class EtcdMember:
             await verify_database(
                 etcd, self._transport, self._config.node_id, self._list_other_voters()
             )
+            versions = msgspec.json.decode(await etcd.read_text("/version"))
+            if (version := parse_version(versions["etcdcluster"])) is not None:
+                with contextlib.suppress(OSError):  # The next verification tries again.
+                    await asyncio.to_thread(record_cluster_version, self.directory, version)
 
         self._is_verified = False
         await retry_until_available("verifying etcd", verify_member)
         self._is_verified, self._exit_count, self._timeout_count = True, 0, 0
+        self._start_count, self._failure = 1, None

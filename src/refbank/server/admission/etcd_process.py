@@ -1,4 +1,4 @@
-"""One etcd child process. Its client port is private to this node; see client_proxy.py."""
+"""One etcd child process. It listens on private Unix sockets only; see tls_proxy.py."""
 
 from __future__ import annotations
 
@@ -9,75 +9,83 @@ import logging
 import os
 import shutil
 import signal
-import socket
 import sys
-from collections.abc import AsyncIterator, Sequence
+import tempfile
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path
-from urllib.parse import urlsplit
 
 from blake3 import blake3
 
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, UnavailableError
+from refbank.files import lock_directory
+from refbank.server.admission.etcd_failures import EtcdFailure, classify_exit
+from refbank.server.admission.etcd_version import find_etcd_program
 from refbank.server.admission.state import EtcdOrigin
 from refbank.server.admission.stores import create_ssl_context
 from refbank.server.config import NodeConfig
-from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, EtcdClient, Json
+from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, SOCKET_SCHEME, EtcdClient, Json
 
 ETCD_DIRECTORY_NAME = "etcd"
-LOOPBACK_HOST = "127.0.0.1"
-_STOP_TIMEOUT_SECONDS = 1.0
+# etcd requires the form HOST:PORT, and creates a socket of that name in its working directory.
+_CLIENT_SOCKET_NAME, _PEER_SOCKET_NAME = "client:0", "peer:0"
+_SOCKET_DIRECTORY_PREFIX = "refbank-etcd-"
+_MAX_SOCKET_PARENT_BYTES = 70  # The path of a socket is limited to 104 bytes.
+_STOP_TIMEOUT_SECONDS = _STATUS_TIMEOUT_SECONDS = 1.0
 _MAX_LOGGED_LINE_COUNT = 40
-# An exit with one of these messages says nothing about etcd's data.
-_ENVIRONMENT_ERRORS = (
-    "no space left on device",
-    "disk quota exceeded",
-    "file too large",
-    "too many open files",
-    "cannot allocate memory",
-    "address already in use",
-)
+_MAX_KEPT_LINE_COUNT = 10_000  # A crash dumps the stack of every goroutine.
 
 logger = logging.getLogger(__name__)
 
 
-def find_etcd_program(config: NodeConfig) -> str:
-    if (program := shutil.which(config.etcd_program)) is None:
-        raise InvalidInputError(
-            f"etcd_program={config.etcd_program!r} was not found; install etcd 3.4 or later"
-        )
-    return program
+def get_launcher_command() -> list[str]:
+    """Return the prefix of a command whose process must not outlive this one."""
+    launcher_path = Path(__file__).with_name("etcd_launcher.py")
+    return [sys.executable, "-I", "-S", str(launcher_path), str(os.getpid())]
 
 
-def find_free_port() -> int:
-    with socket.create_server((LOOPBACK_HOST, 0)) as listener:
-        return int(listener.getsockname()[1])
+@contextlib.contextmanager
+def _create_socket_directory() -> Iterator[Path]:
+    """Yield a directory that only this user can open, and delete those of killed nodes.
+
+    It is outside the data directory, whose path may be too long and which must stay copyable.
+    """
+    parent = Path(tempfile.gettempdir())
+    if len(bytes(parent)) > _MAX_SOCKET_PARENT_BYTES:
+        parent = Path("/tmp")
+    for path in parent.glob(f"{_SOCKET_DIRECTORY_PREFIX}*"):
+        with contextlib.suppress(ConflictError, OSError):
+            if (path / "locked").exists():  # Otherwise its owner has yet to take the lock.
+                with lock_directory(path, "etcd"):
+                    shutil.rmtree(path)
+    path = Path(tempfile.mkdtemp(prefix=_SOCKET_DIRECTORY_PREFIX, dir=parent))
+    with lock_directory(path, "etcd"):  # systemd-tmpfiles also spares a locked directory.
+        try:
+            (path / "locked").touch()
+            yield path
+        finally:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 def _list_arguments(
-    config: NodeConfig, directory: Path, origin: EtcdOrigin, epoch: int, client_url: str
+    config: NodeConfig, directory: Path, origin: EtcdOrigin, epoch: int
 ) -> list[str]:
     member = config.member
-    host = f"[{config.listen_host}]" if ":" in config.listen_host else config.listen_host
-    tls_options = {
-        "cert-file": config.certificate,
-        "key-file": config.private_key,
-        "trusted-ca-file": config.ca_certificate,
-        "client-cert-auth": "true",
-    }
     options = {
         "name": member.node_id,
-        "data-dir": directory,
-        "listen-client-urls": client_url,
+        "data-dir": directory.absolute(),
+        "listen-client-urls": f"unix://{_CLIENT_SOCKET_NAME}",
         "advertise-client-urls": member.etcd_client_url,
-        "listen-peer-urls": f"https://{host}:{urlsplit(member.etcd_peer_url).port}",
+        "listen-peer-urls": f"unix://{_PEER_SOCKET_NAME}",
         "initial-advertise-peer-urls": member.etcd_peer_url,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in origin.peer_urls.items()),
         "initial-cluster-state": origin.cluster_state,
         "initial-cluster-token": blake3(
             f"etcd/{epoch}/{config.read_secret()}".encode()
         ).hexdigest(),
-        **tls_options,
-        **{f"peer-{name}": value for name, value in tls_options.items()},
+        # For outgoing connections.
+        "peer-cert-file": config.certificate.absolute(),
+        "peer-key-file": config.private_key.absolute(),
+        "peer-trusted-ca-file": config.ca_certificate.absolute(),
         "pre-vote": "true",  # A returning member does not depose the leader.
         # The strict check refuses to replace one of five members while another is down.
         "strict-reconfig-check": "false",
@@ -93,12 +101,13 @@ def _list_arguments(
 
 class EtcdProcess:
     def __init__(
-        self, process: asyncio.subprocess.Process, client_port: int, config: NodeConfig
+        self, process: asyncio.subprocess.Process, socket_directory: Path, config: NodeConfig
     ) -> None:
-        self._process, self.client_port = process, client_port
-        self._output: collections.deque[str] = collections.deque(maxlen=_MAX_LOGGED_LINE_COUNT)
-        self._has_environment_error = False
-        self.client_url = f"https://{LOOPBACK_HOST}:{client_port}"
+        self._process = process
+        self._output: collections.deque[str] = collections.deque(maxlen=_MAX_KEPT_LINE_COUNT)
+        self.client_socket_path = socket_directory / _CLIENT_SOCKET_NAME
+        self.peer_socket_path = socket_directory / _PEER_SOCKET_NAME
+        self.client_url = f"{SOCKET_SCHEME}{self.client_socket_path}"
         self._client = EtcdClient(lambda: [self.client_url], create_ssl_context(config))
 
     async def post_request(
@@ -106,18 +115,33 @@ class EtcdProcess:
     ) -> Json:
         return await self._client.post_request(self.client_url, path, body, timeout_seconds)
 
-    async def wait_for_exit(self) -> bool:
-        """Consume etcd's output until it exits. Return whether its data may be the cause."""
+    async def read_text(self, path: str) -> str:
+        body = await self._client.send_request(self.client_url, path, None, REQUEST_TIMEOUT_SECONDS)
+        return body.decode(errors="replace")
+
+    async def read_log_indexes(self) -> tuple[int, int] | None:
+        """Return the committed and applied indexes of the Raft log, or None without an answer."""
+        try:
+            status = await self.post_request("maintenance/status", {}, _STATUS_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return None
+        return int(status.get("raftIndex", 0)), int(status.get("raftAppliedIndex", 0))
+
+    async def wait_for_exit(self) -> EtcdFailure:
+        """Consume etcd's output until it exits."""
         assert self._process.stdout is not None
         async for raw_line in self._process.stdout:
-            line = raw_line.decode(errors="replace").rstrip()
-            self._has_environment_error |= any(error in line for error in _ENVIRONMENT_ERRORS)
-            if not line.startswith("\t") and not line.endswith(")"):  # Omit Go stack frames.
-                self._output.append(line[:500])
-        status = await self._process.wait()
-        fields = {"output": list(self._output)}
-        logger.warning("etcd exited with status=%d", status, extra={"fields": fields})
-        return status not in (-signal.SIGKILL, -signal.SIGTERM) and not self._has_environment_error
+            self._output.append(raw_line.decode(errors="replace").rstrip())
+        status, lines = await self._process.wait(), list(self._output)
+        result = classify_exit(status in (-signal.SIGKILL, -signal.SIGTERM), lines)
+        # Omit Go stack frames.
+        logged = [line[:500] for line in lines if line[:1] != "\t" and not line.endswith(")")]
+        logger.warning(
+            "etcd exited with status=%d, cause=%s: %s",
+            *(status, result.cause, result.message),
+            extra={"fields": {"output": logged[-_MAX_LOGGED_LINE_COUNT:]}},
+        )
+        return result
 
     async def stop_gracefully(self) -> None:
         """Give a leader time to transfer its leadership, which avoids an election."""
@@ -141,27 +165,27 @@ async def start_etcd(
     extra_arguments: Sequence[str] = (),
 ) -> AsyncIterator[EtcdProcess]:
     """Run etcd on `directory` in this process group, until the context exits."""
-    client_port = find_free_port()
-    client_url = f"https://{LOOPBACK_HOST}:{client_port}"
     # etcd reads its options, and proxies for its peer traffic, from the environment.
     environment = {
         name: value
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
-    process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-I", "-S", Path(__file__).with_name("etcd_launcher.py")),
-        *(str(os.getpid()), find_etcd_program(config)),
-        *_list_arguments(config, directory, origin, epoch, client_url),
-        *extra_arguments,
-        stdin=asyncio.subprocess.DEVNULL,
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.STDOUT,
-        env={"GOMAXPROCS": "2", **environment},
-        limit=2**24,
-    )
-    etcd = EtcdProcess(process, client_port, config)
-    try:
-        yield etcd
-    finally:
-        await etcd.kill()
+    with _create_socket_directory() as socket_directory:
+        process = await asyncio.create_subprocess_exec(
+            *get_launcher_command(),
+            Path(find_etcd_program(config)).absolute(),
+            *_list_arguments(config, directory, origin, epoch),
+            *extra_arguments,
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            cwd=socket_directory,
+            env={"GOMAXPROCS": "2", **environment},
+            limit=2**24,
+        )
+        etcd = EtcdProcess(process, socket_directory, config)
+        try:
+            yield etcd
+        finally:
+            await etcd.kill()

@@ -1,0 +1,67 @@
+"""A link between two etcd members fails while their nodes still reach each other."""
+
+import ssl
+
+from refbank.server.admission import etcd_member, peer_links
+
+
+def list_broken_links(cluster):
+    problems = [p for node in cluster.nodes for p in node.admission.list_etcd_problems()]
+    return {problem.subject for problem in problems if problem.kind == "peer_link_broken"}
+
+
+def block_peers(monkeypatch, blocked_pairs):
+    """Make each (receiver, sender) pair of nodes refuse connections, as a firewall would."""
+    start_peer_proxy = etcd_member.start_peer_proxy
+
+    def start_filtered_proxy(config, socket_path, is_allowed):
+        async def filter_sender(certificate):
+            return await is_allowed(certificate) and not any(
+                receiver.config.node_id == config.node_id
+                and ssl.PEM_cert_to_DER_cert(sender.config.certificate.read_text()) == certificate
+                for receiver, sender in blocked_pairs
+            )
+
+        return start_peer_proxy(config, socket_path, filter_sender)
+
+    monkeypatch.setattr(etcd_member, "start_peer_proxy", start_filtered_proxy)
+    monkeypatch.setattr(peer_links, "CHECK_INTERVAL_SECONDS", 0.2)
+
+
+async def test_a_broken_link_is_reported_until_it_works(create_cluster, monkeypatch):
+    async with create_cluster(3) as cluster:
+        hub, first, second = cluster.nodes
+        block_peers(monkeypatch, pairs := [(first, second), (second, first)])
+        await cluster.start(*cluster.nodes)
+        expected = {"node-1->node-2", "node-2->node-1"}
+        await cluster.wait_until(lambda: list_broken_links(cluster) == expected)
+        pairs.clear()
+        await cluster.wait_until(lambda: not list_broken_links(cluster))
+        await cluster.kill(hub)
+        await cluster.check_values(await cluster.write_values(first, "committed", 1), second)
+
+
+async def test_an_isolated_member_keeps_its_directory(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 0.1)
+    monkeypatch.setattr(etcd_member, "_MIN_FAILURE_COUNT", 2)
+    async with create_cluster(3) as cluster:
+        isolated, *others = cluster.nodes
+        block_peers(monkeypatch, pairs := [])
+        with monkeypatch.context() as patch:
+            patch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3600.0)
+            await cluster.start(*cluster.nodes)
+        await cluster.kill(isolated)
+        pairs += [pair for other in others for pair in ((isolated, other), (other, isolated))]
+        await isolated.start()
+        await cluster.wait_until(
+            lambda: (
+                isolated.repair_count
+                or any(p.kind == "etcd_failing" for p in isolated.admission.list_etcd_problems())
+            )
+        )
+        assert isolated.repair_count == 0
+        assert {"node-1->node-0", "node-2->node-0"} <= list_broken_links(cluster)
+        monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3600.0)
+        pairs.clear()
+        await cluster.wait_until_admitted(isolated)
+        assert isolated.repair_count == 0

@@ -19,7 +19,8 @@ from refbank.protocol import ledger, messages, reviews
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
-from refbank.server.api import contributions, scores, versions
+from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.server.api import contributions, scores, stations, versions
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
@@ -112,6 +113,23 @@ OPERATIONS = {
     "restore_receipt_key": Operation("Trust a backup's receipt key; return all keys.", list[str]),
     "trace_vector": Operation("Find the contribution of a vector.", ledger.ContributionRecord),
     "list_stations": Operation("List each station's activity.", list[messages.StationStatus]),
+    "list_station_changes": Operation(
+        "List a station's contributions that were acknowledged or retracted after after_version, "
+        "published or not, from a quorum.",
+        list[ledger.ContributionRecord],
+        query=stations.ChangeQuery,
+    ),
+    "export_retracted_vectors": Operation(
+        "Read one page of a retracted contribution's rows. A station may read only its own.",
+        Content(f"A float32 .npy array with {PAGE} of rows; empty past the last row."),
+        query=stations.OffsetQuery,
+    ),
+    "send_station_report": Operation(
+        "Report a station's state. Repeat it every minute; it expires after 10.",
+        ReceivedReport,
+        StationReport,
+    ),
+    "list_station_reports": Operation("List the stations' current reports.", list[ReceivedReport]),
     "list_manifests": Operation(
         "List the newest manifests, newest first.", list[Manifest], query=versions.ListQuery
     ),
@@ -178,7 +196,8 @@ PARAMETER_DESCRIPTIONS = {
     "top_count": "Compute only this many of the largest distances.",
     "extractor_id": "Refused if it differs from the part type's.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
-    "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row.",
+    "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row; "
+    "1e30 if it is unknown.",
     "skip_review": "Acknowledge without screening. Administrators only.",
     "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
     "or a recovery has lost. If it is valid, the upload is not screened again.",

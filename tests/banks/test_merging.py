@@ -13,6 +13,7 @@ from refbank.banks.shards import load_shard
 from refbank.banks.verify import verify_version
 from refbank.coreset.cells import MAX_SMALL_RUN_COUNT
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.search import search_indexes
 from refbank.storage.blobs import MissingBlobError
 
@@ -136,7 +137,7 @@ def test_residual_radius_bounds_withheld_patches_also_after_a_retraction(publish
     outlier = publisher.create_contribution(np.full((1, 8), 50.0), "s1", residual_radius=0.25)
     full = publisher.publish_version([publisher.create_contribution(200), outlier])
     assert full.raw_patch_factor == pytest.approx(
-        2 * (full.coverage_radius + 0.5) / full.separation
+        2 * (full.coverage_radius + max(0.5, full.separation)) / full.separation, rel=1e-5
     )
 
     manifest = publisher.publish_version(retracted=[outlier])
@@ -145,10 +146,29 @@ def test_residual_radius_bounds_withheld_patches_also_after_a_retraction(publish
     assert distance <= manifest.residual_radius
 
 
-def test_only_the_last_residual_radius_of_each_station_counts(publisher):
-    for station_id, reported, expected in [("a", 9, 9), ("b", 2, 9), ("a", 0, 9), ("a", 1, 2)]:
-        contribution = publisher.create_contribution(5, station_id, reported)
+def test_a_later_report_under_the_same_station_id_does_not_lower_the_residual_radius(publisher):
+    for reported, expected in [(2, 2), (9, 9), (0, 9), (1, 9)]:
+        contribution = publisher.create_contribution(5, "a", reported)
         assert publisher.publish_version([contribution]).residual_radius == expected
+    assert publisher.publish_version(retracted=[contribution]).residual_radius >= 9
+
+
+def test_residual_radius_covers_every_filter_threshold_without_a_report(publisher):
+    spread = publisher.create_contribution(100 * np.random.default_rng(1).normal(size=(200, 8)))
+    first = publisher.publish_version([spread])
+    assert first.residual_radius >= first.filter_threshold > 0
+    publisher.publish_version(retracted=[spread])
+    later = publisher.publish_random_rows(200)
+    assert later.residual_radius >= first.filter_threshold > later.filter_threshold
+
+
+def test_raw_patch_factor_is_unknown_while_the_bank_fills_or_holds_an_import(publisher):
+    assert publisher.publish_random_rows(5).raw_patch_factor is None
+    imported = publisher.create_contribution(200, "loader", UNKNOWN_RESIDUAL_RADIUS)
+    manifest = publisher.publish_version([imported, publisher.create_contribution(200)])
+    assert (manifest.raw_patch_factor, manifest.row_count) == (None, manifest.capacity)
+    assert manifest.residual_radius == pytest.approx(manifest.filter_threshold, rel=1e-5)
+    assert publisher.publish_version(retracted=[imported]).raw_patch_factor > 2
 
 
 def test_republishing_keeps_the_bank_and_may_skip_version_numbers(publisher):

@@ -19,7 +19,12 @@ from refbank.testing import LocalCluster
 PART_TYPE = "/v1/part-types/{part_type}"
 STATION_CHANGES = {
     f"{PART_TYPE}/{name}"
-    for name in ("contributions", "scores", "contributions/{contribution_id}/retraction")
+    for name in (
+        "contributions",
+        "scores",
+        "contributions/{contribution_id}/retraction",
+        "station-reports/{station_id}",
+    )
 }
 
 

@@ -109,6 +109,10 @@ def test_every_operation_answers_as_described(
     call("score_bank", body, **door, format="json", top_count=3)
     call("read_blob", **door, digest=call("list_manifests", **door, limit=1)[0]["ledger"])
     call("retract_contribution", {"reason": "test"}, **contribution)
+    call("list_station_changes", **door, station_id="s1", after_version=1)
+    call("export_retracted_vectors", **contribution, offset=10)
+    call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
+    call("list_station_reports", **door)
     call("get_status")
 
     issued = call("create_credential", {"role": "reader", "subject": "engineer"})

@@ -220,6 +220,7 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
     with line.open_station(**options) as station:
         station.calibrate_threshold(line.sample_parts(99))
         station.add_approved_patches(expired)
+        (expired_receipt,) = line.sync_station(station)
         line.settle_stations(station)
         line.now += 25 * 3600
         station.add_approved_patches(retracted)
@@ -237,7 +238,8 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
         assert line.compute_distances(defect) == 0
         client = cluster.create_client(line.client.create_credential("station", "s1").token)
         with line.open_station(client=client, **options) as station:
-            resent, _ = line.sync_station(station)
+            rebuilt, resent, _ = line.sync_station(station)
+            assert rebuilt.contribution_id == expired_receipt.contribution_id
             assert (resent.digest, resent.sequence) == (lost_receipt.digest, lost_receipt.sequence)
             record = client.get_contribution(line.part_type, backed_up_receipt.contribution_id)
             assert record.retraction.retracted_by == "s1"
@@ -245,4 +247,4 @@ def test_a_restored_cluster_gets_the_retained_contributions_and_a_full_recheck(
             assert station.get_state().suspect_contribution_ids == []
             verdict = station.inspect_part(np.concatenate([expired, retracted, retained, withheld]))
     assert verdict.version > lost_version
-    assert (verdict.distances == 0).tolist() == [False, False, True, True]
+    assert (verdict.distances == 0).tolist() == [True, False, True, True]

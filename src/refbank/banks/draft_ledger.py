@@ -92,15 +92,6 @@ class DraftLedger:
         is_new = table["first_vector_id"] >= self.first_new_id
         self.new_live_ids = list_vector_ids(table[is_new & (retracted_versions == 0)])
 
-    def compute_max_residual(self) -> float:
-        """A station's report covers all patches it has withheld so far, so only its last counts."""
-        residuals, stations = self.table["residual_radius"], self.table["station_index"]
-        reports = np.flatnonzero((self.table["retracted_version"] == 0) & (residuals > 0))
-        stations, sequences = stations[reports], self.table["sequence"][reports]
-        last_sequences = np.zeros(stations.max(initial=0) + 1, np.int64)
-        np.maximum.at(last_sequences, stations, sequences)
-        return float(residuals[reports[sequences == last_sequences[stations]]].max(initial=0.0))
-
     def encode_chunk(self, new_distances: Distances) -> bytes:
         """Return the draft's ledger chunk, given the new vectors' distances to the base."""
         entries = list(self._inherited.entries)

@@ -18,6 +18,7 @@ from refbank.banks.compaction import Compaction
 from refbank.banks.coverage import score_vectors
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
+from refbank.banks.residuals import compute_residual_bound
 from refbank.banks.row_changes import (
     compute_rows_digest,
     replay_row_changes,
@@ -32,7 +33,6 @@ from refbank.banks.tasks import MergeTask, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
 from refbank.coreset import (
     CoverageState,
-    RepairResult,
     Summary,
     create_leaf_summary,
     merge_summaries,
@@ -131,17 +131,6 @@ def _read_task_outputs(
             f"task_outputs score {len(ids)} vectors; expected the {len(new_ids)} new ones in order"
         )
     return distances, nearest_ids, Summary.from_arrays(output)
-
-
-def _compute_raw_patch_factor(
-    result: RepairResult, residual_radius: float, capacity: int, row_count: int
-) -> float | None:
-    """Return the certified factor over all approved patches; None if nothing bounds it."""
-    if residual_radius == 0:
-        return result.certified_factor
-    if row_count < capacity or result.separation == 0:
-        return None
-    return 2 * max(1.0, (result.coverage_radius + residual_radius) / (result.separation or np.inf))
 
 
 def _can_adopt(compaction: Compaction, store: PartTypeStore, base: Manifest) -> bool:
@@ -251,8 +240,8 @@ def build_draft(
             new_indexes, reader, ledger.new_retracted_ids, thread_count, top_count=1
         )
         retraction_gap += float(np.nanmax(gaps))
-    max_residual = ledger.compute_max_residual()
-    residual_radius = max_residual + retraction_gap if max_residual else 0.0
+    filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0
+    residual = compute_residual_bound(ledger.table, base, filter_threshold, retraction_gap)
 
     parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
     previous_digest = parent.digest if parent else None
@@ -283,10 +272,10 @@ def build_draft(
         epsilon=part_type.epsilon,
         certified_factor=result.certified_factor,
         level_radii=tuple(map(max, level_radii)),
-        filter_threshold=(result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0,
-        residual_radius=residual_radius,
-        raw_patch_factor=_compute_raw_patch_factor(
-            result, residual_radius, part_type.capacity, len(row_ids)
+        filter_threshold=filter_threshold,
+        residual_radius=residual.radius,
+        raw_patch_factor=residual.compute_raw_patch_factor(
+            result.coverage_radius, filter_threshold
         ),
         retraction_gap=retraction_gap,
         ledger=chunk_digest,

@@ -24,6 +24,7 @@ from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import compute_vectors_digest, reshape_to_rows
 
 # Fixed, because a resumed upload must split the file at the same rows.
@@ -55,6 +56,16 @@ def contribute_file(
         ),
     ] = None,
     extractor_id: ExtractorOption = None,
+    residual_radius: Annotated[
+        float,
+        typer.Option(
+            min=0,
+            max=UNKNOWN_RESIDUAL_RADIUS,
+            help="Largest distance from a patch that the file stands for to a row of the file; "
+            "0 if it holds every patch.",
+            show_default="unknown",
+        ),
+    ] = UNKNOWN_RESIDUAL_RADIUS,
     wait: Annotated[bool, typer.Option(help="Wait until a version lists the whole file.")] = True,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="Limit for each upload and for each publication.")
@@ -91,6 +102,7 @@ def contribute_file(
                     convert_slice(rows, start, chunk_row_count, file),
                     station_id=station_id,
                     sequence=derived_sequence if sequence is None else sequence + index,
+                    residual_radius=residual_radius,
                     extractor_id=extractor_id,
                     timeout_seconds=timeout_seconds,
                 )

@@ -11,12 +11,13 @@ import msgspec
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
+from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.client.connection import Connection
 from refbank.protocol.config_files import ClientConfig, read_config_file
 
 
-class AsyncClient(ReviewCalls, ScoringCalls, VersionCalls, AdministrationCalls):
+class AsyncClient(ReviewCalls, StationCalls, ScoringCalls, VersionCalls, AdministrationCalls):
     """A client for one event loop. Each call retries and fails over until its timeout."""
 
     def __init__(

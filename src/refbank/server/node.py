@@ -37,6 +37,7 @@ from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
+from refbank.server.station_reports import StationReports
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +91,9 @@ class Node:
         self.scoring = ScoringService(
             self.coordinator, self.transport, placement, self.host, executor
         )
+        self.station_reports = StationReports(self.coordinator)
         self.reporter = Reporter(self.coordinator, self.scoring)
+        self.reporter.add_problem_source(self.station_reports.list_problems)
         if self.admission is not None:
             self.reporter.add_problem_source(self.admission.list_etcd_problems)
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from refbank.client.station.station import Verdict
+from refbank.client.station import Verdict
 from refbank.client.sync_client import Client
 from refbank.coreset import select_greedy
 from refbank.protocol.ledger import Receipt

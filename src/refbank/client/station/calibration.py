@@ -7,7 +7,7 @@ import logging
 import math
 import secrets
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from fractions import Fraction
 from pathlib import Path
 
@@ -23,6 +23,7 @@ from refbank.errors import InvalidInputError, UnavailableError
 from refbank.files import AtomicFile
 from refbank.vectors import Vectors, convert_to_rows
 
+CALIBRATION_FILE_NAME = "calibration"
 _FIRST_ROUND_PATCH_COUNT = 200
 _RETRY_DELAY_SECONDS = 2.0
 _SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
@@ -32,12 +33,37 @@ logger = logging.getLogger(__name__)
 
 
 class Calibration(msgspec.Struct, frozen=True, kw_only=True):
-    """On `version`, a normal part scores above `threshold` at most at `false_reject_rate`."""
+    """On `version`, a normal part scores above `threshold` at most at `false_reject_rate`.
+
+    That does not hold while the threshold is capped, which `needs_recalibration` says.
+    """
 
     threshold: float
     version: int
     false_reject_rate: float
     part_count: int
+    # Only the stored calibration of release 0.2.0 lacks these; both then equal `threshold`.
+    uncapped_threshold: float | None = None  # what the held-out parts give on `version`
+    lowest_threshold: float | None = None  # since the last call of `calibrate_threshold`
+    needs_recalibration: bool = False
+
+
+def cap_calibration(
+    calibration: Calibration, previous: Calibration | None, max_increase: float
+) -> Calibration:
+    """Limit the threshold to `1 + max_increase` times its lowest value, `previous` included."""
+    uncapped = calibration.uncapped_threshold
+    uncapped = calibration.threshold if uncapped is None else uncapped
+    earlier = [item.lowest_threshold for item in (calibration, previous) if item is not None]
+    lowest = min([uncapped, *(value for value in earlier if value is not None)])
+    max_threshold = (1 + max_increase) * lowest
+    return msgspec.structs.replace(
+        calibration,
+        threshold=min(uncapped, max_threshold),
+        uncapped_threshold=uncapped,
+        lowest_threshold=lowest,
+        needs_recalibration=uncapped > max_threshold,
+    )
 
 
 class _PartsFile(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,7 +82,13 @@ class Threshold:
     calibration: Calibration
     sample: Vectors  # (part, patch, dimension): the farthest patches of the highest-scoring parts
     min_patch_count: int  # of the smallest held-out part
+    max_value: float  # the cap
     _cached_bound: tuple[int, float] = (0, 0.0)
+
+    @property
+    def needs_recalibration(self) -> bool:
+        """The lower bound can exceed the cap before the recalibration on its version ends."""
+        return self.calibration.needs_recalibration or self._cached_bound[1] > self.max_value
 
     def compute_value(self, bank: RemoteBank, version: int) -> float:
         """Return at most the threshold that a calibration on `version` gives.
@@ -73,7 +105,7 @@ class Threshold:
             rank = compute_threshold_rank(calibration.part_count, calibration.false_reject_rate)
             bound = float(np.sort(scores)[-rank])
             self._cached_bound = (version, bound)
-        return bound
+        return min(bound, self.max_value)
 
 
 def compute_threshold_rank(part_count: int, false_reject_rate: float) -> int:
@@ -147,9 +179,13 @@ class _HeldOutParts:
             for i in order[: self._rank + _SAMPLE_SPARE_PART_COUNT]
         ]
 
-    def create_threshold(self, calibration: Calibration, indices: list[list[int]]) -> Threshold:
+    def create_threshold(
+        self, calibration: Calibration, indices: list[list[int]], max_increase: float
+    ) -> Threshold:
+        assert calibration.lowest_threshold is not None
+        max_value = (1 + max_increase) * calibration.lowest_threshold
         sample = np.asarray(self._patches[np.array(indices)])
-        return Threshold(calibration, sample, min(self.file.patch_counts))
+        return Threshold(calibration, sample, min(self.file.patch_counts), max_value)
 
     def _invalidate_bounds(self, bank: RemoteBank, version: int) -> None:
         previous = self._bounds_version
@@ -197,18 +233,25 @@ class _HeldOutParts:
 class Calibrator:
     """Holds the durable calibration, and recalibrates on a thread of its own. Thread-safe."""
 
-    def __init__(self, directory: Path, bank: RemoteBank) -> None:
-        self._directory, self._bank, self._path = directory, bank, directory / "calibration"
+    def __init__(
+        self, directory: Path, bank: RemoteBank, max_increase: float, on_change: Callable[[], None]
+    ) -> None:
+        """`on_change` is called after each calibration that sets, keeps or lifts the cap."""
+        self._directory, self._bank, self._path = directory, bank, directory / CALIBRATION_FILE_NAME
+        self._max_increase, self._on_change = max_increase, on_change
         self._lock = threading.Lock()  # held while calibrating; never needed to read the result
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._parts: _HeldOutParts | None = None
         self.threshold: Threshold | None = None
         if stored := read_state_file(self._path, tuple[Calibration, _PartsFile, list[list[int]]]):
             calibration, file, sample_indices = stored
+            calibration = cap_calibration(calibration, None, max_increase)
             path = directory / file.name
             if path.exists() and blake3().update_mmap(path).hexdigest() == file.digest:
                 self._parts = _HeldOutParts(directory, file, calibration.false_reject_rate)
-                self.threshold = self._parts.create_threshold(calibration, sample_indices)
+                self.threshold = self._parts.create_threshold(
+                    calibration, sample_indices, max_increase
+                )
             else:
                 logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
         self._delete_unused_files()
@@ -229,11 +272,20 @@ class Calibrator:
             if self._parts is None or path.name != self._parts.file.name:
                 path.unlink()
 
-    def _calibrate_on(self, parts: _HeldOutParts, bank: RemoteBank) -> Calibration:
-        calibration = parts.compute_calibration(bank, self._stopping)
-        sample_indices = parts.select_sample_indices()
+    def _calibrate_on(
+        self, parts: _HeldOutParts, bank: RemoteBank, previous: Calibration | None
+    ) -> Calibration:
+        """`previous` caps the threshold; an explicit calibration passes None."""
+        uncapped = parts.compute_calibration(bank, self._stopping)
+        calibration = cap_calibration(uncapped, previous, self._max_increase)
+        sample_indices, replaced = parts.select_sample_indices(), self.threshold
         write_state_file(self._path, (calibration, parts.file, sample_indices))
-        self._parts, self.threshold = parts, parts.create_threshold(calibration, sample_indices)
+        threshold = parts.create_threshold(calibration, sample_indices, self._max_increase)
+        self._parts, self.threshold = parts, threshold
+        if calibration.needs_recalibration and not (previous and previous.needs_recalibration):
+            logger.warning("the threshold is capped; call calibrate_threshold: %s", calibration)
+        if calibration.needs_recalibration or (replaced and replaced.needs_recalibration):
+            self._on_change()
         return calibration
 
     def calibrate_threshold(
@@ -250,7 +302,7 @@ class Calibrator:
             try:
                 file = _write_parts(self._directory, normal_parts, dimension, min_patch_count)
                 parts = _HeldOutParts(self._directory, file, false_reject_rate)
-                calibration = self._calibrate_on(parts, bank)
+                calibration = self._calibrate_on(parts, bank, None)
                 if count := parts.count_parts_in_bank():
                     logger.warning(
                         "%d of normal_parts contain bank rows; if they were approved, the "
@@ -271,8 +323,8 @@ class Calibrator:
             self._requested.clear()
             try:
                 with self._lock:
-                    assert self._parts is not None
-                    self._calibrate_on(self._parts, self._bank)
+                    assert self._parts is not None and self.threshold is not None
+                    self._calibrate_on(self._parts, self._bank, self.threshold.calibration)
             except Exception as error:  # The thread must outlive any failure of one attempt.
                 if self._stopping.is_set():
                     return

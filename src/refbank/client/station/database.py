@@ -16,12 +16,13 @@ from blake3 import blake3
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
+from refbank.protocol.identity import ClusterIdentity
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 1
+STATION_FORMAT_VERSION = 2
 
 # The vectors are in a table of their own, so that an update never rewrites them.
-_SCHEMA = f"""
+_FIRST_SCHEMA = """
 BEGIN;
 CREATE TABLE properties (encoded BLOB NOT NULL);
 CREATE TABLE arrays (
@@ -34,9 +35,18 @@ CREATE TABLE segments (
 CREATE TABLE coverages (array_id INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE outbox (entry_id INTEGER PRIMARY KEY, encoded BLOB NOT NULL);
 CREATE TABLE origins (entry_id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-PRAGMA user_version = {STATION_FORMAT_VERSION};
+PRAGMA user_version = 1;
 COMMIT;
 """
+_SECOND_SCHEMA = """
+BEGIN;
+CREATE TABLE fingerprints (
+    entry_id INTEGER PRIMARY KEY, last_batch_id INTEGER NOT NULL, data BLOB NOT NULL);
+CREATE TABLE foreign_contributions (digest TEXT PRIMARY KEY, encoded BLOB NOT NULL);
+PRAGMA user_version = 2;
+COMMIT;
+"""
+_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA)  # by the format version that each starts from
 
 logger = logging.getLogger(__name__)
 
@@ -56,8 +66,11 @@ class Properties(msgspec.Struct, kw_only=True):
     newest_version: tuple[int, str] | None = None  # that a covering row may come from
     discarded_patch_count: int = 0  # were still waiting when the disk budget evicted them
     discarded_radius: float = 0.0  # residual radius of all evicted segments
-    # Own contributions that the outbox lacks, up to each version, come from batches up to its ID.
+    # From format 1: foreign contributions up to each version come from batches up to its ID.
     last_batch_id_by_unknown_version: dict[int, int] = {}
+    foreign_discoveries: list[bool] | None = None  # see `is_id_shared`; None before the first sync
+    cluster: ClusterIdentity | None = None  # whose rows cover the withheld patches
+    extractor_id: str | None = None  # of the stored patches and held-out parts
 
 
 class Database:
@@ -80,8 +93,9 @@ class Database:
                 "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; "
                 "PRAGMA secure_delete = OFF"
             )
-            if self.run_query("PRAGMA user_version") == [(0,)]:
-                self._connection.executescript(_SCHEMA)
+            for version, script in enumerate(_MIGRATIONS):
+                if self.run_query("PRAGMA user_version") == [(version,)]:
+                    self._connection.executescript(script)
         found_version = self.run_query("PRAGMA user_version")[0][0]
         check_format_version(found_version, STATION_FORMAT_VERSION, str(self._path))
         if not self.run_query("SELECT 1 FROM properties"):

@@ -7,14 +7,24 @@ import logging
 import numpy as np
 
 from refbank.client.station.database import Database
+from refbank.client.station.foreign import ForeignContribution, ForeignContributions
+from refbank.client.station.lost_entries import rebuild_entry
 from refbank.client.station.outbox import Outbox, OutboxEntry
-from refbank.client.station.reference_set import PatchState, ReferenceSet
+from refbank.client.station.quarantine import Neighborhood, Quarantine, measure_novelties
+from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
-from refbank.errors import AuthenticationError, ConflictError, NotFoundError
+from refbank.errors import (
+    AuthenticationError,
+    ConflictError,
+    ContributionRejectedError,
+    HeldForReviewError,
+    NotFoundError,
+    ReviewError,
+    ReviewQuotaError,
+)
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
 from refbank.protocol.manifests import Manifest
-from refbank.search import ExactIndex
 from refbank.vectors import Vectors, compute_vectors_digest
 
 logger = logging.getLogger(__name__)
@@ -28,55 +38,79 @@ class Delivery:
     ) -> None:
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._outbox, self._now = Outbox(database), now
+        self._quarantine = Quarantine(reference_set, self._outbox)
+        self._foreign = ForeignContributions(database, reference_set.last_batch_id_at_open)
         self._station_id = database.read_properties().station_id
+        self._head_version = 0
+        self._is_review_quota_full = False
         self.min_sequence = 1  # above every sequence that the ledger is known to hold
         self.receipts: list[Receipt] = []
 
     def reconcile_ledger(self, head: Manifest | None) -> None:
-        """Learn which entries `head` lists, which are retracted, and which the cluster lacks."""
-        bank, records = self._bank, []
-        if head is not None:
-            records = bank.client.list_contributions(
-                bank.part_type,
-                head.version,
-                station_id=self._station_id,
-                timeout_seconds=bank.timeout_seconds,
-            )
-        self.min_sequence = 1 + max((record.receipt.sequence for record in records), default=0)
+        """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
+        bank, self._head_version = self._bank, head.version if head else 0
+        listed = bank.list_contributions(self._station_id, head)
+        changed = bank.list_changes(self._station_id, self._head_version)
         # The digest also identifies an entry whose acknowledgement was lost.
-        listed = {record.receipt.digest: record for record in records}
+        records = {record.receipt.digest: record for record in listed + changed}
+        self._apply_records(records, starts_sync=True)
+        for entry_id in [
+            e.entry_id for e in self._outbox.list_entries() if e.digest not in records
+        ]:
+            entry = self._outbox.read_entry(entry_id)
+            if entry.review_state == "held":
+                self._poll_review(entry)
+            elif entry.receipt is not None and not entry.is_retracted:
+                self._prepare_resend(entry)
+
+    def _list_retracted_digests(self, entries: list[OutboxEntry]) -> set[str]:
+        """A digest names one contribution in every restored cluster, whatever its receipt."""
+        foreign = self._foreign.list_contributions().values()
+        own = [[e.digest, *e.superset_digests] for e in entries if e.is_retracted]
+        return {item.digest for item in foreign if item.is_retracted}.union(*own)
+
+    def _apply_records(self, records: dict[str, ContributionRecord], *, starts_sync: bool) -> None:
+        sequences = [record.receipt.sequence for record in records.values()]
+        self.min_sequence = max(self.min_sequence, 1 + max(sequences, default=0))
         entries = self._outbox.list_entries()
+        foreign_digests = records.keys() - {entry.digest for entry in entries}
+        self._foreign.add_records(
+            map(records.__getitem__, foreign_digests), starts_sync=starts_sync
+        )
         for entry in entries:
-            record = listed.get(entry.digest)
-            if record and entry.receipt and entry.is_retracted and record.retraction is None:
-                self._refresh_entry(entry)  # The retraction is unpublished, or a restore lost it.
-            elif record is not None:
-                self._apply_record(entry, record)
-            elif entry.receipt is not None and entry.array_id is not None:
-                self._refresh_entry(entry)
-        unknown_digests = listed.keys() - {entry.digest for entry in entries}
-        self._quarantine_unknown([listed[digest] for digest in unknown_digests])
+            if record := records.get(entry.digest):
+                self._store_receipt(entry, record.receipt, record.version)
+        # Later steps read each entry again, because a quarantine changes other entries.
+        retracted_digests = self._list_retracted_digests(entries)
+        for digest in retracted_digests & records.keys():
+            if records[digest].retraction is None:
+                records[digest] = self._repeat_retraction(records[digest])
+        for entry in entries:
+            record = records.get(entry.digest)
+            is_retracted = record.retraction if record else entry.digest in retracted_digests
+            if is_retracted and not entry.is_retracted:
+                self._quarantine_entry(self._outbox.read_entry(entry.entry_id), record)
+        for digest, contribution in self._foreign.list_contributions().items():
+            if digest in foreign_digests and records[digest].retraction:
+                self._quarantine_foreign(contribution, records[digest])
 
-    def _apply_record(self, entry: OutboxEntry, record: ContributionRecord) -> None:
-        if record.retraction is not None and not entry.is_retracted:
-            self._quarantine_entry(entry, record)
-        elif record.retraction is None and entry.is_retracted:
-            # Another receipt means that the same vectors were approved again after a restore.
-            entry.is_retracted = entry.receipt == record.receipt and self._repeat_retraction(record)
-            self._outbox.write_entry(entry)
-        if (entry.receipt, entry.version) != (record.receipt, record.version):
-            is_new = entry.receipt is None
-            entry.receipt, entry.version = record.receipt, record.version
-            entry.listed_at = None if record.version is None else self._now
-            self._outbox.write_entry(entry)
-            self.receipts += [record.receipt] if is_new else []
+    def _store_receipt(self, entry: OutboxEntry, receipt: Receipt, version: int | None) -> None:
+        if (entry.receipt, entry.version) == (receipt, version):
+            return
+        is_new = entry.receipt is None
+        entry.receipt, entry.version = receipt, version
+        entry.receipt_signature = receipt.signature or entry.receipt_signature
+        entry.listed_at = None if version is None else self._now
+        entry.review_state = entry.review_reason = None
+        self._outbox.write_entry(entry)
+        self.receipts += [receipt] if is_new else []
 
-    def _repeat_retraction(self, record: ContributionRecord) -> bool:
-        """Repeat a retraction that a restore has lost. Return False if the cluster refuses."""
+    def _repeat_retraction(self, record: ContributionRecord) -> ContributionRecord:
+        """Repeat a retraction that a restore has lost. Each sync retries a refused one."""
         bank, contribution_id = self._bank, record.receipt.contribution_id
         logger.warning("a restore has lost the retraction of contribution_id=%s", contribution_id)
         try:
-            bank.client.retract_contribution(
+            return bank.client.retract_contribution(
                 bank.part_type,
                 contribution_id,
                 reason="repeats a retraction that a restore or a recovery lost",
@@ -84,67 +118,94 @@ class Delivery:
             )
         except AuthenticationError as error:
             logger.error("an administrator must repeat that retraction: %s", error)
-            return False
-        return True
+            return record
 
-    def _refresh_entry(self, entry: OutboxEntry) -> None:
-        """Read the record from a quorum, which also shows a retraction that is unpublished."""
-        assert entry.receipt is not None
-        bank = self._bank
-        try:
-            record = bank.client.get_contribution(
-                bank.part_type, entry.receipt.contribution_id, timeout_seconds=bank.timeout_seconds
-            )
-        except NotFoundError:
-            logger.warning("the cluster lacks contribution_id=%s", entry.receipt.contribution_id)
+    def _prepare_resend(self, entry: OutboxEntry) -> None:
+        logger.warning("the cluster lacks the acknowledged sequence=%d", entry.sequence)
+        with self._database.open_transaction():
             entry.receipt = entry.version = entry.listed_at = None
             self._outbox.write_entry(entry)
+            if entry.array_id is None:
+                rebuild_entry(self._database, self._reference_set, entry)
+
+    def _poll_review(self, entry: OutboxEntry) -> None:
+        bank = self._bank
+        contribution_id = compute_contribution_id(bank.part_type, self._station_id, entry.digest)
+        try:
+            record = bank.client.get_contribution(
+                bank.part_type, contribution_id, timeout_seconds=bank.timeout_seconds
+            )
+        except NotFoundError:  # A restore has lost it, so it is sent again.
+            entry.review_state = entry.review_reason = None
+            self._outbox.write_entry(entry)
+        except ReviewError as error:
+            self._apply_review(entry, error)
         else:
-            self._apply_record(entry, record)
+            self._store_receipt(entry, record.receipt, record.version)
 
-    def _quarantine_entry(self, entry: OutboxEntry, record: ContributionRecord) -> None:
-        """Quarantine the batches behind a retracted entry, and the patches that it covered.
+    def _apply_review(self, entry: OutboxEntry, error: ReviewError) -> None:
+        entry.review_reason = error.reason
+        if isinstance(error, ContributionRejectedError):
+            self._outbox.write_entry(entry)
+            self._quarantine_entry(entry, None, is_rejected=True)
+            return
+        assert isinstance(error, HeldForReviewError)
+        logger.warning("sequence=%d awaits a review: %s", entry.sequence, error)
+        is_over_quota = isinstance(error, ReviewQuotaError)
+        entry.review_state = "over_quota" if is_over_quota else "held"
+        self._is_review_quota_full |= is_over_quota
+        self._outbox.write_entry(entry)
 
-        Another image of the same defect may have been withheld in a batch of its own.
-        """
-        logger.warning("sequence=%d is retracted: quarantining %s", entry.sequence, entry.batch_ids)
-        reference_set = self._reference_set
-        if (vectors := self._outbox.read_vectors(entry)) is None:
-            vectors = reference_set.read_sent_patches(entry.batch_ids)
-        index = None if vectors is None else ExactIndex.build(vectors)
-        radius = max(entry.filter_threshold, self._database.read_properties().filter_threshold)
-        for segment in reference_set.read_segments(reference_set.list_array_ids()):
-            withheld = segment.find_withheld()
-            coverage, is_covered = segment.coverage[withheld], np.zeros(len(withheld), np.bool_)
-            if record.first_vector_id is not None:  # This works even if the batches are evicted.
-                offsets = coverage["vector_id"] - record.first_vector_id
-                is_covered = (offsets >= 0) & (offsets < record.receipt.row_count)
-                is_covered &= coverage["distance"] <= radius
-            patches = reference_set.read_patches(segment.array_id, withheld)
-            if index is not None and patches is not None and len(patches):
-                is_covered |= index.search(patches)[0] <= radius
-            reference_set.set_state(segment.array_id, withheld[is_covered], PatchState.QUARANTINED)
-        trigger_failpoint("station-during-quarantine")
-        reference_set.quarantine_batches(entry.batch_ids)
-        entry.is_retracted = True
-        self._outbox.delete_vectors(entry)
+    def _download_rows(self, record: ContributionRecord | None) -> Vectors | None:
+        if record is None or record.version is None:
+            return None
+        bank = self._bank
+        return bank.client.export_retracted_vectors(
+            record.receipt, timeout_seconds=bank.timeout_seconds
+        )
 
-    def _quarantine_unknown(self, records: list[ContributionRecord]) -> None:
-        """An old disk lacks their entries, so any batch that it held may be behind `records`."""
-        newest_version = max((record.version or 0 for record in records), default=0)
-        with self._database.update_properties() as properties:
-            limits = properties.last_batch_id_by_unknown_version
-            if newest_version > max(limits, default=0):
-                limits[newest_version] = self._reference_set.last_batch_id_at_open
-        for record in records:
-            if record.retraction is None:
-                continue
-            limit = limits[min(version for version in limits if version >= (record.version or 0))]
-            batch_ids = {i for i in self._reference_set.list_batch_ids() if i <= limit}
-            if new_ids := batch_ids - set(self._reference_set.list_quarantined_batch_ids()):
-                sequence = record.receipt.sequence
-                logger.warning("sequence=%d is retracted: quarantining %s", sequence, new_ids)
-                self._reference_set.quarantine_batches(new_ids)
+    def _quarantine_entry(
+        self, entry: OutboxEntry, record: ContributionRecord | None, *, is_rejected: bool = False
+    ) -> None:
+        """Quarantine the batches behind `entry`, and the patches that resemble its rows."""
+        cause = "rejected" if is_rejected else "retracted"
+        logger.warning("sequence=%d is %s: quarantining %s", entry.sequence, cause, entry.batch_ids)
+        if (vectors := self._outbox.read_all_vectors(entry)) is None:
+            vectors = self._download_rows(record)
+        if vectors is not None:
+            # Until the retraction is published, the rows hide each other's novelty in the bank.
+            novelties = np.maximum(
+                measure_novelties(self._bank, vectors, record),
+                self._quarantine.read_stored_novelties(vectors, entry.batch_ids),
+            )
+            radius = max(entry.filter_threshold, self._database.read_properties().filter_threshold)
+            self._quarantine.quarantine_neighbors(Neighborhood(vectors, novelties, radius))
+        with self._database.open_transaction():
+            self._reference_set.quarantine_batches(entry.batch_ids)
+            entry.is_retracted = not is_rejected
+            entry.review_state = "rejected" if is_rejected else None
+            self._outbox.delete_vectors(entry)
+
+    def _quarantine_foreign(
+        self, contribution: ForeignContribution, record: ContributionRecord
+    ) -> None:
+        """An old disk lacks the entry, so any batch that it held may be behind `record`."""
+        if contribution.is_retracted:
+            return
+        stored_ids = self._reference_set.list_batch_ids()
+        batch_ids = [batch_id for batch_id in stored_ids if batch_id <= contribution.last_batch_id]
+        sequence = record.receipt.sequence
+        logger.warning("the foreign sequence=%d is retracted: quarantining %s", sequence, batch_ids)
+        if stored_ids and (vectors := self._download_rows(record)) is not None:
+            # The normal rows of an old retraction must not quarantine a new disk's patches.
+            is_old = contribution.was_retracted_at_discovery
+            radius = 0.0 if is_old else self._database.read_properties().filter_threshold
+            novelties = measure_novelties(self._bank, vectors, record)
+            self._quarantine.quarantine_neighbors(Neighborhood(vectors, novelties, radius))
+        with self._database.open_transaction():
+            self._reference_set.quarantine_batches(batch_ids)
+            contribution.is_retracted = True
+            self._foreign.write_contribution(contribution)
 
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:
         bank = self._bank
@@ -157,6 +218,7 @@ class Delivery:
                     sequence=entry.sequence,
                     residual_radius=entry.residual_radius,
                     extractor_id=bank.extractor_id,
+                    receipt_signature=entry.receipt_signature,
                     timeout_seconds=bank.timeout_seconds,
                 )
             except ConflictError:  # The disk is old or new, and the sequence was used before.
@@ -164,26 +226,35 @@ class Delivery:
                 self._outbox.write_entry(entry)
                 trigger_failpoint("station-after-renumbering")
 
+    def _send_entry(self, entry: OutboxEntry) -> None:
+        if self._outbox.read_all_vectors(entry) is None:  # They are corrupt.
+            rebuild_entry(self._database, self._reference_set, entry)
+        quarantined_ids = self._reference_set.list_quarantined_batch_ids()
+        if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is None:
+            self._outbox.delete_vectors(entry)
+            return
+        if compute_vectors_digest(vectors) != entry.digest:
+            entry = self._outbox.replace_entry(entry, quarantined_ids)
+        trigger_failpoint("station-before-send")
+        try:
+            receipt = self._submit_vectors(entry, vectors)
+        except ReviewError as error:
+            self._apply_review(entry, error)
+            return
+        trigger_failpoint("station-after-send")
+        self._store_receipt(entry, receipt, None)
+        trigger_failpoint("station-after-receipt-write")
+
+    def _is_due(self, entry: OutboxEntry) -> bool:
+        is_blocked = entry.review_state == "over_quota" and self._is_review_quota_full
+        return entry.is_unsent() and not is_blocked
+
     def send_entries(self) -> None:
-        """Send the unsent entries, oldest first, without the rows of quarantined batches."""
-        entries = self._outbox.list_entries()
-        refreshed_ids: set[int] = set()
-        for entry in filter(OutboxEntry.is_unsent, entries):
-            # A batch may be behind a contribution whose retraction no version lists yet.
-            for other in entries:
-                is_related = not set(entry.batch_ids).isdisjoint(other.batch_ids)
-                if is_related and other.receipt and other.entry_id not in refreshed_ids:
-                    self._refresh_entry(other)
-                    refreshed_ids.add(other.entry_id)
-            quarantined_ids = self._reference_set.list_quarantined_batch_ids()
-            if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is None:
-                self._outbox.delete_vectors(entry)
-                continue
-            entry.digest = compute_vectors_digest(vectors)
-            self._outbox.write_entry(entry)
-            trigger_failpoint("station-before-send")
-            entry.receipt = self._submit_vectors(entry, vectors)
-            trigger_failpoint("station-after-send")
-            self._outbox.write_entry(entry)
-            trigger_failpoint("station-after-receipt-write")
-            self.receipts.append(entry.receipt)
+        """Send the unsent entries, oldest first, without their quarantined rows."""
+        for listed_entry in filter(self._is_due, self._outbox.list_entries()):
+            # A summary may come from a version that lacks a retracted row. That retraction was
+            # acknowledged before the summary was made, so this read shows it.
+            changed = self._bank.list_changes(self._station_id, self._head_version)
+            self._apply_records({item.receipt.digest: item for item in changed}, starts_sync=False)
+            if self._is_due(entry := self._outbox.read_entry(listed_entry.entry_id)):
+                self._send_entry(entry)

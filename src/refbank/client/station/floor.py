@@ -27,6 +27,11 @@ class VersionFloor:
                 self.value = (version, digest)
             return version == self.value[0]
 
+    def delete_floor(self) -> None:
+        with self._lock:
+            self._path.unlink(missing_ok=True)
+            self.value = None
+
     def advance_to_head(self, bank: RemoteBank) -> None:
         """Raise the floor to the head that a quorum confirms."""
         if (head := bank.read_head()) is None:

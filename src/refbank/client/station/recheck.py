@@ -12,6 +12,7 @@ from refbank.client.station.reference_set import ReferenceSet, Segment
 from refbank.client.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
 from refbank.client.station.witnesses import NOVEL_DISTANCE, compute_fallback_distances
 from refbank.errors import InvalidInputError
+from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
 from refbank.vectors import VectorIds, Vectors
 
@@ -27,13 +28,22 @@ def _find_members(values: VectorIds, sorted_ids: VectorIds) -> NDArray[np.bool_]
 
 
 def invalidate_covers(
-    database: Database, reference_set: ReferenceSet, bank: RemoteBank, head: Manifest | None
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: RemoteBank,
+    head: Manifest | None,
+    cluster: ClusterIdentity | None,
 ) -> None:
-    """Forget the covering rows that `head` lacks, and adopt its filter threshold."""
+    """Forget the covering rows that `head` lacks, and adopt its filter threshold.
+
+    `cluster` was read before `head`, so the next call notices a restore during this sync.
+    """
     properties = database.read_properties()
     checked_version, newest_version = properties.checked_version, properties.newest_version
     # After a restore, a vector ID of the lost versions may name another vector.
-    is_lost = newest_version is not None and (head is None or not bank.has_version(*newest_version))
+    is_lost = classify_cluster(properties.cluster, cluster) != "same" or (
+        newest_version is not None and (head is None or not bank.has_version(*newest_version))
+    )
     removed_ids = np.empty(0, np.int64)
     if head and newest_version and not is_lost and head.version > checked_version:
         removed_ids = np.sort(bank.list_removed_ids(checked_version, head.version))
@@ -47,6 +57,7 @@ def invalidate_covers(
                 segment.coverage["vector_id"][is_stale] = -1
                 reference_set.write_coverage(segment)
         properties.checked_version = head.version if head else 0
+        properties.cluster = cluster
         # Rounded like the stored distances, so that comparisons agree in either precision.
         properties.filter_threshold = float(np.float32(head.filter_threshold if head else 0.0))
         if is_lost:

@@ -137,15 +137,18 @@ class ReferenceSet:
         vectors = self._database.read_vectors(array_id)
         return None if vectors is None else vectors[row_indices]
 
-    def read_sent_patches(self, batch_ids: Collection[int]) -> Vectors | None:
-        """Return None if no sent patch of the batches is readable."""
-        arrays = [
-            self.read_patches(s.array_id, np.flatnonzero(s.coverage["state"] == PatchState.SENT))
-            for s in self.read_segments(self.list_array_ids())
-            if s.batch_id in batch_ids
-        ]
-        readable = [array for array in arrays if array is not None and len(array)]
-        return np.concatenate(readable) if readable else None
+    def read_sent_patches(
+        self, batch_ids: Collection[int]
+    ) -> Iterator[tuple[Segment, NDArray[np.intp], Vectors]]:
+        """Yield the batches' readable segments, with their sent patches and those row indices."""
+        rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
+        for segment in self.read_segments(key for key, batch_id in rows if batch_id in batch_ids):
+            indices = np.flatnonzero(segment.coverage["state"] == PatchState.SENT)
+            if (
+                len(indices)
+                and (patches := self.read_patches(segment.array_id, indices)) is not None
+            ):
+                yield segment, indices, patches
 
     def write_coverage(self, segment: Segment) -> None:
         with self._database.open_transaction():

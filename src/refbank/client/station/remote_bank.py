@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, OverloadedError
+from refbank.errors import NotFoundError, OverloadedError, UnavailableError
+from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
 from refbank.vectors import VectorIds, Vectors
@@ -42,6 +43,32 @@ class RemoteBank:
         except NotFoundError:
             return False
         return manifest.digest == digest
+
+    def list_contributions(
+        self, station_id: str, head: Manifest | None
+    ) -> list[ContributionRecord]:
+        if head is None:
+            return []
+        return self.client.list_contributions(
+            self.part_type,
+            head.version,
+            station_id=station_id,
+            timeout_seconds=self.timeout_seconds,
+        )
+
+    def list_changes(self, station_id: str, after_version: int) -> list[ContributionRecord]:
+        try:
+            return self.client.list_station_changes(
+                self.part_type,
+                station_id,
+                after_version=after_version,
+                timeout_seconds=self.timeout_seconds,
+            )
+        except NotFoundError as error:
+            raise UnavailableError(
+                f"a node of release 0.2.0 cannot list unpublished retractions ({error}); "
+                "upgrade the cluster"
+            ) from error
 
     def list_removed_ids(self, after_version: int, version: int) -> VectorIds:
         return self.client.list_removed_vector_ids(

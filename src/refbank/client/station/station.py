@@ -8,70 +8,50 @@ import logging
 import threading
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS
-from refbank.client.station.calibration import Calibration, Calibrator
+from refbank.client.station.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
+from refbank.client.station.cluster_binding import ClusterBinding
 from refbank.client.station.database import Database
 from refbank.client.station.floor import VersionFloor
-from refbank.client.station.outbox import Outbox
+from refbank.client.station.foreign import is_id_shared
+from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.part_shapes import check_grid_width, convert_to_part
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
+from refbank.client.station.reports import ReportSender
+from refbank.client.station.results import HeldUpload, StationState, Verdict
 from refbank.client.station.synchronizer import Synchronizer, SyncLimits
 from refbank.client.sync_client import Client
-from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
+from refbank.errors import (
+    ConflictError,
+    ForeignClusterError,
+    InvalidInputError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.files import AtomicFile, lock_directory
-from refbank.protocol.ledger import Receipt
+from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
-from refbank.vectors import VectorIds, reshape_to_rows
+from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.vectors import reshape_to_rows
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
 DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
 DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
+DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 INSPECTION_TIMEOUT_SECONDS = 10.0
+_REPORT_TIMEOUT_SECONDS = 2.0
 _OPEN_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True, kw_only=True)
-class Verdict:
-    """The judgment of one part. Fields that are unknown for "not_inspected" are None."""
-
-    outcome: Literal["pass", "fail", "not_inspected"]
-    reason: str | None = None  # why the part was not inspected
-    score: float | None = None  # the largest of `distances`
-    threshold: float | None = None
-    version: int | None = None  # that all of `distances` come from
-    # Below `version` while a recalibration runs; `threshold` is then a lower bound on its result.
-    calibration_version: int | None = None
-    distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
-    vector_ids: VectorIds | None = None
-
-
-@dataclass(frozen=True, kw_only=True)
-class StationState:
-    """What a station holds locally."""
-
-    patch_count: int
-    waiting_patch_count: int  # not yet summarized, or held back by the upload budget
-    discarded_patch_count: int  # evicted by the disk budget while they were waiting
-    unsent_contribution_count: int
-    used_disk_bytes: int
-    quarantined_batch_ids: list[int]
-    # Acknowledged and not retracted, although they hold patches of a quarantined batch.
-    suspect_contribution_ids: list[str]
-    floor_version: int | None
-    calibration: Calibration | None
-    last_sync_error: str | None
 
 
 class Station:
@@ -89,6 +69,8 @@ class Station:
         upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
         min_patch_count: int | None = None,
+        max_threshold_increase: float = DEFAULT_MAX_THRESHOLD_INCREASE,
+        adopt_cluster_id: str | None = None,
         clock: Callable[[], float] = time.time,
     ) -> None:
         """Open or create the state, also while the cluster is unreachable.
@@ -96,6 +78,10 @@ class Station:
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
         count of the smallest calibration part.
+        A recalibration in the background raises the threshold by at most `max_threshold_increase`,
+        as a share of its lowest value since `calibrate_threshold`.
+        `adopt_cluster_id` moves the state to that cluster although it was not restored from the
+        state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
         """
         self.part_type = validate_name(part_type, "part_type")
@@ -108,6 +94,11 @@ class Station:
         }.items():
             if value is not None and not 1 <= value < float("inf"):
                 raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
+        if not 0 <= max_threshold_increase <= 1:
+            raise InvalidInputError(
+                f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
+                "such as 0.05 for 5%"
+            )
         limits = SyncLimits(
             upload_vectors_per_hour=upload_vectors_per_hour,
             retention_seconds=retention_seconds,
@@ -120,18 +111,68 @@ class Station:
         with contextlib.ExitStack() as stack:
             self._open_database(stack, directory)
             self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
-            self._synchronizer = Synchronizer(self._database, self._reference_set, limits, clock)
-            self._floor = VersionFloor(directory / "floor")
-            if self._floor.value is not None and self._floor.value[0] > 0:
-                client.raise_floor(part_type, *self._floor.value)
-            client.prepare_scoring(part_type)
-            # The disk may be an old one, whose floor is below versions that the station has seen.
-            with contextlib.suppress(UnavailableError):
-                self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
-                self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
-            self._calibrator = Calibrator(directory, self._bank)
+            self._check_extractor(directory)
+            properties = self._database.read_properties()
+            self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
+            self._binding = ClusterBinding(directory, client, properties.cluster)
+            self._synchronizer = Synchronizer(
+                self._database, self._reference_set, self._binding, limits, clock
+            )
+            self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
+            self._connect_to_cluster(directory, adopt_cluster_id)
+            self._reports = ReportSender(self._send_report)
+            self._calibrator = Calibrator(
+                directory, self._bank, max_threshold_increase, self._reports.request_report
+            )
             stack.callback(self._calibrator.close)
+            self._reports.start()
+            stack.callback(self._reports.close)
             self._resources = stack.pop_all()
+
+    def _connect_to_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
+        """A foreign cluster is no error here, since its restore may still be in progress."""
+        client = self._bank.client
+        try:
+            observed = client.fetch_cluster_identity(timeout_seconds=_OPEN_TIMEOUT_SECONDS)
+            is_adopted = observed is not None and observed.cluster_id == adopt_cluster_id
+            if observed is not None and is_adopted and self._binding.is_foreign(observed):
+                # Version numbers start again. Storing the identity also syncs both deletions.
+                (directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
+                self._floor.delete_floor()
+                self._binding.store_identity(observed)
+            self._binding.check_identity(observed)
+            self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
+            # The disk may be an old one, whose floor is below versions that the station has seen.
+            self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
+        except ForeignClusterError as error:
+            logger.error("%s", error)
+            self._synchronizer.last_error = error
+            return
+        except UnavailableError as error:
+            logger.info("the station opens without the cluster's head: %s", error)
+        self._raise_client_floor()
+        client.prepare_scoring(self.part_type)
+
+    def _raise_client_floor(self) -> None:
+        if not self._has_client_floor and self._floor.value and self._floor.value[0] > 0:
+            self._bank.client.raise_floor(self.part_type, *self._floor.value)
+        self._has_client_floor = True
+
+    def _check_extractor(self, directory: Path) -> None:
+        """Features of two extractors are not comparable. Unlabeled state adopts the given ID."""
+        extractor_id = self._bank.extractor_id
+        if (stored_id := self._database.read_properties().extractor_id) == extractor_id:
+            return
+        has_features = (
+            self._reference_set.list_batch_ids() or (directory / CALIBRATION_FILE_NAME).exists()
+        )
+        if stored_id is not None and has_features:
+            raise ConflictError(
+                f"state_directory={directory} holds features of extractor_id={stored_id!r}, not "
+                f"{extractor_id!r}; pass that extractor_id, or use a new state_directory"
+            )
+        with self._database.update_properties() as properties:
+            properties.extractor_id = extractor_id
 
     def _open_database(self, stack: contextlib.ExitStack, directory: Path) -> None:
         stack.enter_context(lock_directory(directory, "Station"))
@@ -193,13 +234,20 @@ class Station:
         """Recheck, summarize and send. Return the receipts that are new to this station.
 
         If the cluster is unavailable for `timeout_seconds`, the summary stays in the outbox for
-        the next sync, and `get_state().last_sync_error` gives the cause. Other errors are raised.
+        the next sync, and `get_state().last_sync_error` gives the cause. An upload that is held
+        for review is listed in `get_state().held_uploads`. Other errors are raised.
         """
         with self._sync_lock:
             self._check_open()
             receipts = self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
-            # An idle line should not restart with a threshold from many versions ago.
-            self._calibrator.request_version(self._database.read_properties().checked_version)
+            properties = self._database.read_properties()
+            if self._synchronizer.last_error is None:
+                # An idle line should not restart with a threshold from many versions ago.
+                self._calibrator.request_version(properties.checked_version)
+                self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
+                if self._has_foreign_uploads:
+                    logger.error("another PC contributes as station_id=%r", self.station_id)
+                self._reports.request_report()
             return receipts
 
     def calibrate_threshold(
@@ -216,6 +264,7 @@ class Station:
         the background on each new version. `timeout_seconds` applies to each request.
         """
         self._check_open()
+        self._binding.check_cluster(timeout_seconds)
         dimension = self._fetch_dimension(timeout_seconds)
         return self._calibrator.calibrate_threshold(
             normal_parts, dimension, self._min_patch_count, false_reject_rate, timeout_seconds
@@ -226,6 +275,7 @@ class Station:
 
     def _judge_part(self, patches: NDArray[Any], top_count: int | None, deadline: float) -> Verdict:
         result = self._get_bank_until(deadline).score_live_patches(patches, top_count=top_count)
+        self._binding.check_identity(self._bank.client.get_cluster_identity())
         score = float(np.nanmax(result.distances))
         verdict = Verdict(
             outcome="not_inspected",
@@ -237,13 +287,17 @@ class Station:
         )
         if (threshold := self._calibrator.threshold) is not None:
             self._calibrator.request_version(result.version)
+            was_capped = threshold.needs_recalibration
             value = threshold.compute_value(self._get_bank_until(deadline), result.version)
+            if threshold.needs_recalibration != was_capped:
+                self._reports.request_report()
             verdict = dataclasses.replace(
                 verdict,
                 outcome="pass" if score <= value else "fail",
                 reason=None,
                 threshold=value,
                 calibration_version=threshold.calibration.version,
+                needs_recalibration=threshold.needs_recalibration,
             )
             # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
             min_patch_count = self._min_patch_count or threshold.min_patch_count
@@ -261,6 +315,23 @@ class Station:
         # A concurrent call has just returned a newer version.
         return self._judge_part(patches, top_count, deadline)
 
+    def _judge_on_own_cluster(
+        self, part: NDArray[Any], top_count: int | None, timeout_seconds: float
+    ) -> Verdict:
+        deadline = time.monotonic() + timeout_seconds
+        self._binding.check_known_cluster(timeout_seconds)
+        self._raise_client_floor()
+        try:
+            if self._floor.value is None:
+                self._binding.check_cluster(timeout_seconds)
+                self._floor.advance_to_head(self._get_bank_until(deadline))
+            return self._judge_part(part, top_count, deadline)
+        except RefbankError:
+            # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
+            if (observed := self._bank.client.get_cluster_identity()) is not None:
+                self._binding.check_identity(observed)
+            raise
+
     def inspect_part(
         self,
         patches: ArrayLike,
@@ -276,14 +347,32 @@ class Station:
         try:
             self._check_open()
             part = convert_to_part(patches, "patches")
-            deadline = time.monotonic() + timeout_seconds
-            if self._floor.value is None:
-                self._floor.advance_to_head(self._get_bank(timeout_seconds))
-            return self._judge_part(part, top_count, deadline)
+            return self._judge_on_own_cluster(part, top_count, timeout_seconds)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
             return Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+
+    def _needs_recalibration(self) -> bool:
+        threshold = self._calibrator.threshold
+        return threshold is not None and threshold.needs_recalibration
+
+    def _send_report(self, session_id: str) -> ReceivedReport:
+        client, floor = self._bank.client, self._floor.value
+        if client.get_cluster_identity() != self._binding.identity:
+            self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
+        report = StationReport(
+            session_id=session_id,
+            version=None if floor is None else floor[0],
+            needs_recalibration=self._needs_recalibration(),
+            has_shared_id=self._has_foreign_uploads,
+        )
+        return client.send_station_report(
+            self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
+        )
+
+    def _compute_contribution_id(self, entry: OutboxEntry) -> str:
+        return compute_contribution_id(self.part_type, self.station_id, entry.digest)
 
     def get_state(self) -> StationState:
         self._check_open()
@@ -292,22 +381,39 @@ class Station:
             entries = Outbox(self._database).list_entries()
             quarantined_ids = self._reference_set.list_quarantined_batch_ids()
             floor, error = self._floor.value, self._synchronizer.last_error
-            threshold = self._calibrator.threshold
+            threshold, cluster = self._calibrator.threshold, self._binding.identity
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
                 discarded_patch_count=self._database.read_properties().discarded_patch_count,
-                unsent_contribution_count=sum(entry.is_unsent() for entry in entries),
+                unsent_contribution_count=sum(
+                    e.is_unsent() and not e.awaits_review() for e in entries
+                ),
                 used_disk_bytes=self._database.count_used_bytes(),
                 quarantined_batch_ids=quarantined_ids,
-                suspect_contribution_ids=[
-                    entry.receipt.contribution_id
+                held_uploads=[
+                    HeldUpload(
+                        contribution_id=self._compute_contribution_id(entry),
+                        batch_ids=entry.batch_ids,
+                        reason=entry.review_reason,
+                        is_stored=entry.review_state == "held",
+                    )
+                    for entry in filter(OutboxEntry.awaits_review, entries)
+                ],
+                rejected_contribution_ids=[
+                    self._compute_contribution_id(entry)
                     for entry in entries
-                    if entry.receipt is not None
-                    and not entry.is_retracted
-                    and not set(entry.batch_ids).isdisjoint(quarantined_ids)
+                    if entry.review_state == "rejected"
+                ],
+                suspect_contribution_ids=[
+                    self._compute_contribution_id(entry)
+                    for entry in entries
+                    if entry.is_suspect(quarantined_ids)
                 ],
                 floor_version=None if floor is None else floor[0],
                 calibration=None if threshold is None else threshold.calibration,
+                needs_recalibration=self._needs_recalibration(),
+                has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
+                cluster_id=None if cluster is None else cluster.cluster_id,
                 last_sync_error=None if error is None else str(error),
             )

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from refbank.client.station.cluster_binding import ClusterBinding
 from refbank.client.station.database import Database, Properties
 from refbank.client.station.delivery import Delivery
 from refbank.client.station.outbox import Outbox
@@ -43,10 +44,11 @@ class Synchronizer:
         self,
         database: Database,
         reference_set: ReferenceSet,
+        binding: ClusterBinding,
         limits: SyncLimits,
         clock: Callable[[], float],
     ) -> None:
-        self._database, self._reference_set = database, reference_set
+        self._database, self._reference_set, self._binding = database, reference_set, binding
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
         self.last_error: RefbankError | None = None
 
@@ -71,13 +73,14 @@ class Synchronizer:
         available_count = int(limits.upload_vectors_per_hour - properties.spent_vector_count)
         has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
         with self._record_errors():
-            head = bank.read_head()
+            self._binding.check_cluster(bank.timeout_seconds)
+            cluster, head = self._binding.identity, bank.read_head()
             delivery.reconcile_ledger(head)
             delivery.send_entries()
             self._outbox.expire_vectors(
                 started_at - limits.retention_seconds, limits.max_retained_bytes
             )
-            invalidate_covers(database, reference_set, bank, head)
+            invalidate_covers(database, reference_set, bank, head, cluster)
             if head is not None and head.row_count > 0 and has_budget:
                 score_uncovered(database, reference_set, bank, head, array_ids)
         # An overloaded cluster would only get more work from an unfiltered summary.
@@ -100,12 +103,14 @@ class Synchronizer:
 
         Online, these are the entries that `checked_version` does not list. Once it does, only
         the bank covers: a kept point that is not a bank row would double the radius. Offline,
-        the newest listed entries stand in for the bank.
+        the newest listed entries stand in for the bank. Rows that await a review cover nothing.
         """
         listed_bytes_left = POOL_BYTES if self.last_error else 0
         quarantined_ids = self._reference_set.list_quarantined_batch_ids()
         group: list[Vectors] = []
         for entry in reversed(self._outbox.list_entries()):
+            if entry.awaits_review():
+                continue
             if entry.version is not None and entry.version <= checked_version:
                 if listed_bytes_left <= 0:
                     continue

@@ -37,6 +37,7 @@ from refbank.server.api.reviews import ReviewApi
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
+from refbank.server.api.stations import StationApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
@@ -136,6 +137,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ScoreApi,
         ContributionApi,
         ReviewApi,
+        StationApi,
         VersionApi,
         AdministrationApi,
         RestoreApi,

@@ -1,0 +1,69 @@
+"""The calls with which a station reads its own contributions and reports its state."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
+from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.client.connection import format_path
+from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.limits import validate_name
+from refbank.protocol.npy import decode_array
+from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.vectors import Vectors
+
+
+class StationCalls(LedgerCalls):
+    async def list_station_changes(
+        self,
+        part_type: str,
+        station_id: str,
+        *,
+        after_version: int,
+        timeout_seconds: float = TIMEOUT,
+    ) -> list[ContributionRecord]:
+        """Return the station's contributions acknowledged or retracted after `after_version`.
+
+        The answer comes from a quorum, and includes what no version lists yet.
+        """
+        path = format_path(
+            part_type, "stations", validate_name(station_id, "station_id"), "changes"
+        )
+        query = {"after_version": int(after_version)}
+        return await self._request_ledger(
+            part_type, "GET", path, list[ContributionRecord], timeout_seconds, query=query
+        )
+
+    async def export_retracted_vectors(
+        self, receipt: Receipt, *, timeout_seconds: float = TIMEOUT
+    ) -> Vectors:
+        """Return the rows of a published contribution that has been retracted."""
+        path = format_contribution_path(receipt.part_type, receipt.contribution_id)
+        pages: list[Vectors] = []
+        while (offset := sum(map(len, pages))) < receipt.row_count:
+            body = await self._connection.request_bytes(
+                "GET", path + "/retracted-vectors", timeout_seconds, query={"offset": offset}
+            )
+            pages.append(decode_array(body))
+            if len(pages[-1]) == 0:
+                break
+        return np.concatenate(pages)
+
+    async def send_station_report(
+        self,
+        part_type: str,
+        station_id: str,
+        report: StationReport,
+        *,
+        timeout_seconds: float = TIMEOUT,
+    ) -> ReceivedReport:
+        path = format_path(part_type, "station-reports", validate_name(station_id, "station_id"))
+        return await self._request("PUT", path, ReceivedReport, timeout_seconds, message=report)
+
+    async def list_station_reports(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> list[ReceivedReport]:
+        """Return the newest report of each station that was open in the last 10 minutes."""
+        path = format_path(part_type, "station-reports")
+        return await self._request("GET", path, list[ReceivedReport], timeout_seconds)

@@ -1,0 +1,34 @@
+"""What a station reads about its own contributions, and reports about itself."""
+
+from __future__ import annotations
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from refbank.protocol.limits import MAX_SEQUENCE
+
+REPORT_INTERVAL_SECONDS = 60.0
+# The largest valid residual_radius. It says that nothing bounds the patches behind a contribution.
+UNKNOWN_RESIDUAL_RADIUS = 1e30
+
+_Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
+class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A station's state. Nodes ignore unknown fields, so a later release can add some."""
+
+    session_id: Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]  # random for each open Station
+    version: _Version | None = None  # the station's floor
+    needs_recalibration: bool = False
+    has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
+
+
+class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):
+    """The newest report of one session."""
+
+    station_id: str
+    report: StationReport
+    received_at: float  # Unix seconds
+    has_concurrent_session: bool  # several open Stations report under `station_id`

@@ -1,0 +1,129 @@
+"""The endpoints with which a station reads its own contributions and reports its state."""
+
+from __future__ import annotations
+
+import time
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from refbank.banks.export import read_vectors
+from refbank.errors import AuthenticationError, NotFoundError
+from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
+from refbank.protocol.stations import StationReport
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_array_response,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
+from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.api.versions import Offset
+from refbank.server.ledger.station_ledger import read_station_changes
+from refbank.server.node import Node
+
+_MAX_REPORT_BYTES = 4096
+
+
+class ChangeQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    after_version: Offset
+
+
+class OffsetQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    offset: Offset = 0
+
+
+def _authorize_station(request: web.Request, station_id: str) -> None:
+    credential = request[CREDENTIAL_KEY]
+    if credential.role == "station" and credential.subject != station_id:
+        raise AuthenticationError(
+            f"the credential of station {credential.subject!r} may not act as "
+            f"station_id={station_id!r}"
+        )
+
+
+def _get_station_id(request: web.Request) -> str:
+    return validate_name(request.match_info["station_id"], "station_id")
+
+
+class StationApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._reports = node, node.station_reports
+
+    def list_endpoints(self) -> list[Endpoint]:
+        changes = PART_TYPE + "/stations/{station_id}/changes"
+        vectors = PART_TYPE + "/contributions/{contribution_id}/retracted-vectors"
+        reports = PART_TYPE + "/station-reports"
+        report = reports + "/{station_id}"
+        internal = "/internal/part-types/{part_type}/station-reports"
+        return [
+            Endpoint("GET", changes, self.list_station_changes, EVERYONE, "group"),
+            Endpoint("GET", vectors, self.export_retracted_vectors, EVERYONE, "group"),
+            Endpoint(
+                "PUT", report, self.send_station_report, CONTRIBUTORS, "any", _MAX_REPORT_BYTES
+            ),
+            Endpoint("GET", reports, self.list_station_reports, READERS),
+            Endpoint("PUT", internal + "/{station_id}", self.collect_report, NODES),
+            Endpoint("GET", internal, self.list_collected_reports, NODES),
+        ]
+
+    async def _find_part_type_name(self, request: web.Request) -> str:
+        return (await self._node.coordinator.find_part_type(request.match_info["part_type"])).name
+
+    async def list_station_changes(self, request: web.Request) -> web.Response:
+        after_version = parse_parameters(request.query, ChangeQuery).after_version
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        records = await read_station_changes(
+            self._node.coordinator, archive, _get_station_id(request), after_version
+        )
+        return create_json_response(records)
+
+    async def export_retracted_vectors(self, request: web.Request) -> web.Response:
+        """A station must recognize its retracted rows, also if its disk no longer holds them."""
+        offset = parse_parameters(request.query, OffsetQuery).offset
+        contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        await archive.read_head()
+        version = archive.version
+        record = await archive.fetcher.read_locally(
+            archive.store.history.get_contribution, contribution_id
+        )
+        if record is not None and record.retraction is None:
+            changes = await read_station_changes(
+                self._node.coordinator, archive, record.receipt.station_id, version
+            )
+            record = next((item for item in changes if item.receipt == record.receipt), None)
+        if record is None or record.retraction is None or record.first_vector_id is None:
+            raise NotFoundError(
+                f"part_type={archive.name!r} has no published and retracted "
+                f"contribution_id={contribution_id!r}"
+            )
+        _authorize_station(request, record.receipt.station_id)
+        dimension = archive.part_type.dimension
+        row_indices = np.arange(record.receipt.row_count)[offset:]
+        ids = record.first_vector_id + row_indices[: DOWNLOAD_PAGE_BYTES // (4 * dimension)]
+        if len(ids) == 0:
+            return create_array_response(np.empty((0, dimension), np.float32))
+        vectors = await archive.fetcher.read_locally(read_vectors, archive.store, ids)
+        return create_array_response(vectors)
+
+    async def send_station_report(self, request: web.Request) -> web.Response:
+        _authorize_station(request, station_id := _get_station_id(request))
+        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        name = await self._find_part_type_name(request)
+        return create_json_response(await self._reports.add_report(name, station_id, report))
+
+    async def list_station_reports(self, request: web.Request) -> web.Response:
+        name = await self._find_part_type_name(request)
+        return create_json_response(await self._reports.list_reports(name))
+
+    async def collect_report(self, request: web.Request) -> web.Response:
+        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        table = self._reports.get_table(await self._find_part_type_name(request))
+        return create_json_response(table.add_report(_get_station_id(request), report, time.time()))
+
+    async def list_collected_reports(self, request: web.Request) -> web.Response:
+        table = self._reports.get_table(await self._find_part_type_name(request))
+        return create_json_response(table.list_reports(time.time()))

@@ -1,0 +1,140 @@
+"""The stations' periodic reports. They are soft state: never stored, and resent every minute.
+
+One node of each part type's storage group, the collector, keeps them in memory, so that it sees
+every session of a station ID. A new collector has all reports after one interval.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+
+from refbank.errors import OverloadedError
+from refbank.protocol.messages import Member, Problem
+from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport, StationReport
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import rank_members
+
+EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
+MAX_STATION_COUNT = 50_000  # of one part type
+_MAX_SESSION_COUNT = 8  # of one station
+# A late report of a closed session causes two returns to a known session: A, B, A, B.
+_MIN_RETURN_COUNT = 3
+
+
+@dataclass
+class _Station:
+    sessions: dict[str, tuple[float, StationReport]] = field(default_factory=dict)  # oldest first
+    return_times: list[float] = field(default_factory=list)  # when an earlier session reported
+
+    def has_concurrent_sessions(self, now: float) -> bool:
+        times = self.return_times
+        return len(times) == _MIN_RETURN_COUNT and now - times[0] < EXPIRY_SECONDS
+
+    def list_current_reports(self, station_id: str, now: float) -> list[ReceivedReport]:
+        """Return the newest report, and those of the other sessions if they are concurrent."""
+        is_concurrent, reports = self.has_concurrent_sessions(now), list(self.sessions.values())
+        return [
+            ReceivedReport(
+                station_id=station_id,
+                report=report,
+                received_at=received_at,
+                has_concurrent_session=is_concurrent,
+            )
+            for received_at, report in (reports if is_concurrent else reports[-1:])
+            if now - received_at < EXPIRY_SECONDS
+        ]
+
+
+class ReportTable:
+    """The reports of one part type. It does no I/O."""
+
+    def __init__(self) -> None:
+        self._stations: dict[str, _Station] = {}  # by ascending time of the newest report
+
+    def _delete_expired_stations(self, now: float) -> None:
+        while self._stations:
+            station_id, station = next(iter(self._stations.items()))
+            if station.list_current_reports(station_id, now):
+                return
+            del self._stations[station_id]
+
+    def add_report(self, station_id: str, report: StationReport, now: float) -> ReceivedReport:
+        self._delete_expired_stations(now)
+        if station_id not in self._stations and len(self._stations) >= MAX_STATION_COUNT:
+            raise OverloadedError(f"{MAX_STATION_COUNT} stations already report; that is the limit")
+        station = self._stations[station_id] = self._stations.pop(station_id, _Station())
+        if report.session_id in list(station.sessions)[:-1]:
+            station.return_times = [*station.return_times, now][-_MIN_RETURN_COUNT:]
+        station.sessions.pop(report.session_id, None)
+        station.sessions[report.session_id] = (now, report)
+        station.sessions = dict(list(station.sessions.items())[-_MAX_SESSION_COUNT:])
+        return station.list_current_reports(station_id, now)[-1]
+
+    def list_reports(self, now: float) -> list[ReceivedReport]:
+        return [
+            report
+            for station_id, station in sorted(self._stations.items())
+            for report in station.list_current_reports(station_id, now)
+        ]
+
+
+def find_station_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
+    subject = f"{part_type}/{received.station_id}"
+    if received.report.needs_recalibration:
+        yield Problem(
+            kind="station_needs_recalibration",
+            subject=subject,
+            message=f"The threshold of station {received.station_id} on {part_type} is capped, so "
+            "it may reject normal parts. Review the recent contributions and retractions, then "
+            "call calibrate_threshold with current normal parts.",
+        )
+    if received.has_concurrent_session or received.report.has_shared_id:
+        yield Problem(
+            kind="shared_station_id",
+            subject=subject,
+            message=f"Several PCs use station_id={received.station_id!r} on {part_type}. Give "
+            "each its own ID, credential and state directory.",
+        )
+
+
+class StationReports:
+    """Routes each report to its part type's collector."""
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._tables: dict[str, ReportTable] = {}
+
+    def get_table(self, part_type: str) -> ReportTable:
+        return self._tables.setdefault(part_type, ReportTable())
+
+    def _get_collector(self, part_type: str) -> Member:
+        group = self._catalog.list_group(self._catalog.part_types[part_type].group)
+        live_members = [member for member in group if self._peers.get_state(member)]
+        return next(iter(rank_members(live_members, f"reports/{part_type}")), self._peers.member)
+
+    async def add_report(
+        self, part_type: str, station_id: str, report: StationReport
+    ) -> ReceivedReport:
+        if (collector := self._get_collector(part_type)) == self._peers.member:
+            return self.get_table(part_type).add_report(station_id, report, time.time())
+        path = f"/internal/part-types/{part_type}/station-reports/{station_id}"
+        body = await self._peers.call_peer(collector, "PUT", path, message=report)
+        return msgspec.json.decode(body, type=ReceivedReport)
+
+    async def list_reports(self, part_type: str) -> list[ReceivedReport]:
+        if (collector := self._get_collector(part_type)) == self._peers.member:
+            return self.get_table(part_type).list_reports(time.time())
+        path = f"/internal/part-types/{part_type}/station-reports"
+        body = await self._peers.call_peer(collector, "GET", path)
+        return msgspec.json.decode(body, type=list[ReceivedReport])
+
+    def list_problems(self) -> Iterator[Problem]:
+        """A former collector's reports are outdated, so only the current one lists problems."""
+        for name in self._tables.keys() & self._catalog.part_types.keys():
+            if self._get_collector(name) == self._peers.member:
+                for received in self._tables[name].list_reports(time.time()):
+                    yield from find_station_problems(name, received)

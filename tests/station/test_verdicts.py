@@ -143,9 +143,10 @@ def test_each_version_gets_the_exact_threshold_from_few_rescored_patches(
     for count, offset in [(5, 0), (500, 0), (500, 1.5), (500, 3)]:
         version = line.publish_vectors(line.sample_patches(count, offset))
         assert station.inspect_part(parts[0]).version == version
-        threshold = wait_until_calibrated(station, version).threshold
-        assert threshold == pytest.approx(compute_scores(line, parts)[-4], rel=1e-6)
-        assert station.inspect_part(parts[0]).threshold == threshold
+        calibration = wait_until_calibrated(station, version)
+        expected = compute_scores(line, parts)[-4]
+        assert calibration.uncapped_threshold == pytest.approx(expected, rel=1e-6)
+        assert station.inspect_part(parts[0]).threshold == calibration.threshold
         if count == 5:
             assert sum(patch_counts) < 0.1 * 399 * 20
 

@@ -1,0 +1,43 @@
+"""The collector's table of station reports."""
+
+import pytest
+
+from refbank import errors
+from refbank.protocol.stations import StationReport
+from refbank.server import station_reports
+from refbank.server.station_reports import EXPIRY_SECONDS, ReportTable
+
+
+def add_reports(table, session_ids, now=0.0):
+    return [
+        table.add_report("s1", StationReport(session_id=session_id), now).has_concurrent_session
+        for session_id in session_ids
+    ]
+
+
+@pytest.mark.parametrize("session_ids", ["aaabbb", "abcdef", "aababbbb"])
+def test_restarts_and_a_late_report_are_not_concurrent_sessions(session_ids):
+    table = ReportTable()
+    assert not any(add_reports(table, session_ids))
+    assert [item.report.session_id for item in table.list_reports(0.0)] == [session_ids[-1]]
+
+
+@pytest.mark.parametrize("session_ids", ["ababa", "abcabc"])
+def test_alternating_sessions_are_concurrent_until_one_stops(session_ids):
+    table = ReportTable()
+    assert add_reports(table, session_ids)[-1]
+    assert len(table.list_reports(0.0)) == len(set(session_ids))
+    assert add_reports(table, session_ids[-1], EXPIRY_SECONDS / 2) == [True]
+    assert add_reports(table, session_ids[-1], EXPIRY_SECONDS) == [False]
+
+
+def test_the_table_is_bounded_and_reports_expire(monkeypatch):
+    monkeypatch.setattr(station_reports, "MAX_STATION_COUNT", 2)
+    table, report = ReportTable(), StationReport(session_id="a")
+    for station_id, now in (("s1", 0.0), ("s2", 1.0), ("s1", 2.0)):
+        table.add_report(station_id, report, now)
+    with pytest.raises(errors.OverloadedError):
+        table.add_report("s3", report, 3.0)
+    table.add_report("s3", report, 1.0 + EXPIRY_SECONDS)
+    assert [item.station_id for item in table.list_reports(1.0 + EXPIRY_SECONDS)] == ["s1", "s3"]
+    assert table.list_reports(3 * EXPIRY_SECONDS) == []

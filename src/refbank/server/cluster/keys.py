@@ -7,6 +7,8 @@ write to one also writes CATALOG_CHANGED, which the voting nodes poll.
 CATALOG = "catalog/"
 CATALOG_CHANGED = "catalog-changed"
 EPOCH = "catalog/epoch"  # raised by disaster recovery, after which revisions may be lower
+CLUSTER_ID = "catalog/cluster-id"  # never changes; every write is conditional on its value
+IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore adds
 MEMBERS = "catalog/members"
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
@@ -28,6 +30,7 @@ HOLDS = "holds/"  # while present, the part type's tail does not grow
 
 REVIEWS = "reviews/"  # everything about held and rejected uploads
 HELD_UPLOADS = "reviews/held/"
+INFLUENCES = "reviews/influences/"  # what screening remembers of a station
 
 
 def format_tail_prefix(part_type: str) -> str:
@@ -60,6 +63,10 @@ def format_rejected_key(part_type: str, contribution_id: str) -> str:
 
 def format_reservation_key(part_type: str, station_id: str, sequence: int) -> str:
     return f"{REVIEWS}sequences/{part_type}/{station_id}/{sequence}"
+
+
+def format_influence_key(part_type: str, station_id: str) -> str:
+    return f"{INFLUENCES}{part_type}/{station_id}"
 
 
 def format_quota_key(part_type: str, station_id: str) -> str:

@@ -26,6 +26,7 @@ from refbank.server.ledger.collection import GarbageCollector
 from refbank.server.ledger.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.prepared_compaction import PreparedCompaction
+from refbank.server.ledger.screening import Screen
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.server.ledger.transfers import BlobFetcher
 from refbank.storage.blobs import MissingBlobError
@@ -58,6 +59,7 @@ class Archive:
         self.compaction = PreparedCompaction(self.fetcher)
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
+        self.screen = Screen(name, store, coordinator, self.fetcher, self.catch_up)
         self._catch_up_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0

@@ -42,6 +42,7 @@ from refbank.server.ledger.ingest_decision import (
     decide_upload,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
+from refbank.server.ledger.screening import encode_approval
 from refbank.server.ledger.tail import ENTRY_DECODER
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
@@ -88,13 +89,14 @@ class Ingest:
         puts: Mapping[str, bytes],
         checked_keys: Sequence[str] = (),
         deletes: Sequence[str] = (),
+        overwrites: Mapping[str, bytes] | None = None,
     ) -> bool:
         """Write the absent keys `puts` if the head and `checked_keys` are still as in `seen`."""
         conditions = dict.fromkeys([*puts, self._hold_key], 0)
         conditions |= {key: seen.get_revision(key) for key in (self._head_key, *checked_keys)}
         result = await self._coordinator.transact(
             conditions=conditions,
-            puts={**puts, keys.PENDING + self._name: b"1"},
+            puts={**puts, **(overwrites or {}), keys.PENDING + self._name: b"1"},
             deletes=deletes,
             reads=[self._hold_key],
         )
@@ -174,6 +176,7 @@ class Ingest:
             dict.fromkeys(_list_tail_keys(upload), msgspec.json.encode(entry)),
             [*reset_keys, *_list_review_keys(upload)],
             held_uploads.list_held_keys(held.review) if held else (),
+            encode_approval(upload) if upload.is_exempt else None,
         ):
             return None
         trigger_failpoint("ingest-after-ledger-commit")
@@ -251,7 +254,7 @@ class Ingest:
             seen = await self.read_ledger([*_list_tail_keys(upload), *_list_review_keys(upload)])
             known = await self._find_known_uploads(seen, upload)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
-                screening = Screening(await self._find_suspicion(upload, vectors))
+                screening = Screening(await archive.screen.find_suspicion(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
@@ -267,9 +270,6 @@ class Ingest:
                 blob = await asyncio.to_thread(archive.store.write_contribution, vectors)
             if receipt := await self._acknowledge_upload(seen, upload, blob):
                 return receipt
-
-    async def _find_suspicion(self, upload: Upload, vectors: Vectors) -> str | None:
-        return None
 
     async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""

@@ -1,0 +1,177 @@
+"""Measures how much of an upload is unlike a sample of the accepted rows. No I/O.
+
+Distances are whitened, so noise stands out even at the scale of the features.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.vectors import Vectors
+
+_MAX_DIMENSION = 256  # larger ones are projected at random, which bounds the cost
+_MIN_ROW_COUNT = 64
+_MIN_SAMPLE_ROW_COUNT = 16
+_CALIBRATION_COUNT = 1024
+_SHRINKAGE = 0.1  # share of the mean variance that is added on every axis
+_QUANTILE = 0.9
+_FAR_FACTOR, _NORM_FACTOR = 1.75, 1.5
+_NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.3, 1.75
+_BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
+_MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
+
+
+def _compute_squared_distances(first: Vectors, second: Vectors) -> Vectors:
+    squares: Vectors = first @ second.T
+    squares *= -2
+    squares += np.einsum("ij,ij->i", second, second)
+    squares += np.einsum("ij,ij->i", first, first)[:, None]
+    return squares
+
+
+def _compute_norms(rows: NDArray[Any]) -> NDArray[np.float64]:
+    norms: NDArray[np.float64] = np.linalg.norm(rows.astype(np.float64, copy=False), axis=1)
+    return norms
+
+
+def _count_distinct(rows: Vectors) -> int:
+    return len({row.tobytes() for row in rows})
+
+
+def _compute_lower_median(values: Sequence[Any]) -> float:
+    return float(np.quantile(values, 0.5, method="lower"))
+
+
+def select_evenly(rows: NDArray[Any], count: int) -> NDArray[Any]:
+    """Return at most `count` of `rows`, from all parts of the array, in their order."""
+    if len(rows) <= count:
+        return rows
+    selected: NDArray[Any] = rows[np.sort(np.random.default_rng(0).choice(len(rows), count, False))]
+    return selected
+
+
+@dataclass(frozen=True)
+class _Whitening:
+    center: NDArray[np.float64]
+    matrix: NDArray[np.float64]
+
+    @classmethod
+    def fit(cls, samples: list[Vectors]) -> _Whitening:
+        """Ignore the rows that are far outside of the sample with the median spread."""
+        centers = [np.median(sample, axis=0).astype(np.float64) for sample in samples]
+        spreads = [
+            float(np.quantile(_compute_norms(sample - center), _QUANTILE))
+            for sample, center in zip(samples, centers, strict=True)
+        ]
+        index = spreads.index(_compute_lower_median(spreads))
+        rows = np.concatenate(samples) - (center := centers[index])
+        rows = rows[_compute_norms(rows) <= 3 * spreads[index]]
+        dimension = min(len(center), _MAX_DIMENSION)
+        projection = np.eye(dimension)
+        if dimension < len(center):
+            projection = np.random.default_rng(0).standard_normal((len(center), dimension))
+            rows = rows @ projection
+        variances, axes = np.linalg.eigh(rows.T @ rows / len(rows))
+        # The second term keeps a small sample's missing directions from being magnified.
+        variances += (_SHRINKAGE + dimension / len(rows)) * (variances.mean() or 1.0)
+        return cls(center, projection @ axes / np.sqrt(variances))
+
+    def transform_rows(self, rows: Vectors) -> Vectors:
+        coordinates = np.clip((rows - self.center) @ self.matrix, -_MAX_COORDINATE, _MAX_COORDINATE)
+        whitened: Vectors = coordinates.astype(np.float32)
+        return whitened
+
+
+def _compute_minor_shares(rows: Vectors) -> NDArray[np.float64]:
+    """Return the share of each whitened row's square that lies on the low-variance axes."""
+    minor_norms = _compute_norms(rows[:, : rows.shape[1] // 2])
+    major_norms = _compute_norms(rows[:, rows.shape[1] // 2 :])
+    return (minor_norms / np.maximum(major_norms, 1.0)) ** 2
+
+
+class Measures(NamedTuple):
+    """Of whitened rows, or their usual values."""
+
+    distance: Any  # to the nearest reference row
+    norm: Any
+    minor_share: Any
+
+
+@dataclass(frozen=True)
+class Outliers:
+    """Among an upload's probes."""
+
+    is_outlier: NDArray[np.bool_]
+    is_blank: NDArray[np.bool_]  # close to zero, as no accepted row is
+    distance_ratios: NDArray[np.float64]  # distance to the reference / usual distance
+    mode_sizes: NDArray[np.int64]  # of groups of outliers that are close to each other
+
+
+def _measure_rows(rows: Vectors, *references: Vectors) -> Measures:
+    squares = [_compute_squared_distances(rows, r).min(axis=1, initial=np.inf) for r in references]
+    distances = np.sqrt(np.maximum(np.min(squares, axis=0), 0, dtype=np.float64))
+    return Measures(distances, _compute_norms(rows), _compute_minor_shares(rows))
+
+
+@dataclass(frozen=True)
+class Reference:
+    """A sample of accepted rows, and the measures that are usual for them."""
+
+    whitening: _Whitening
+    rows: Vectors  # whitened
+    usual: Measures
+    blank_norm: float
+    sample_count: int
+
+    @classmethod
+    def fit(cls, samples: list[Vectors]) -> Reference | None:
+        """Return None if `samples` have too few distinct rows.
+
+        Each sample is of other stations, in ledger order, and has one vote on what is usual. So a
+        faulty station does not decide that, however many rows it has.
+        """
+        samples = [sample for sample in samples if _count_distinct(sample) >= _MIN_SAMPLE_ROW_COUNT]
+        if sum(map(_count_distinct, samples)) < _MIN_ROW_COUNT:
+            return None
+        # Neighbors in the ledger are often of one image. So each sample's newer half stands in for
+        # an upload: it has no part in the whitening, and is measured against the other rows.
+        whitening = _Whitening.fit([sample[: len(sample) // 2] for sample in samples])
+        rows, votes = whitening.transform_rows(np.concatenate(samples)), []
+        for sample, end in zip(samples, np.cumsum(list(map(len, samples))), strict=True):
+            start = end - len(sample) // 2
+            probes = select_evenly(rows[start:end], _CALIBRATION_COUNT // len(samples))
+            measures = _measure_rows(probes, rows[:start], rows[end:])
+            votes.append([np.quantile(values, _QUANTILE) for values in measures])
+        usual = Measures(*map(_compute_lower_median, zip(*votes, strict=True)))
+        # In few dimensions, or among duplicates, the distance to the nearest row is about 0.
+        usual = usual._replace(distance=max(usual.distance, 0.1 * usual.norm, 0.01))
+        norms = [np.quantile(_compute_norms(sample), 0.01) for sample in samples]
+        blank_norm = _BLANK_NORM_FACTOR * _compute_lower_median(norms)
+        return cls(whitening, rows, usual, blank_norm, len(samples))
+
+    def find_outliers(self, probes: Vectors, neighbors: Vectors, margin: float) -> Outliers:
+        """Accepted `neighbors` count as reference rows. `margin` >= 1 raises the limits."""
+        rows, usual = self.whitening.transform_rows(probes), self.usual
+        measures = _measure_rows(rows, self.rows, self.whitening.transform_rows(neighbors))
+        # A rare cluster that the sample lacks is far from its rows, but has a usual norm.
+        is_far = measures.distance > margin * _FAR_FACTOR * usual.distance
+        is_far &= measures.norm > margin * _NORM_FACTOR * usual.norm
+        radius = _NOISE_FACTOR * usual.distance
+        is_noise = measures.distance > radius
+        is_noise &= measures.minor_share > margin * _MINOR_SHARE_FACTOR * usual.minor_share
+        remaining, mode_sizes = rows[is_far | is_noise], []
+        while len(remaining):
+            is_covered = _compute_norms(remaining - remaining[0]) <= radius
+            remaining = remaining[~is_covered]
+            mode_sizes.append(np.count_nonzero(is_covered))
+        return Outliers(
+            is_far | is_noise,
+            _compute_norms(probes) < self.blank_norm,
+            measures.distance / usual.distance,
+            np.array(mode_sizes, np.int64),
+        )

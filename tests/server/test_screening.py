@@ -1,0 +1,62 @@
+"""Screening on a running cluster: every node sees the same accepted rows and influences."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from refbank.errors import HeldForReviewError
+
+
+@pytest.fixture
+def upload_rows(admin_client, empty_part_type, create_rows):
+    sequences = itertools.count(1)
+
+    def upload_rows(station_id, row_count, gain=1, **options):
+        sequence = next(sequences)
+        vectors = gain * create_rows(row_count, sequence)
+        return admin_client.submit_contribution(
+            empty_part_type, vectors, station_id=station_id, sequence=sequence, **options
+        )
+
+    return upload_rows
+
+
+def test_unpublished_rows_are_a_reference_and_approval_extends_to_later_uploads(
+    admin_client, empty_part_type, upload_rows
+):
+    upload_rows("first", 500)
+    with pytest.raises(
+        HeldForReviewError, match="all accepted rows are from station first"
+    ) as info:
+        upload_rows("bright", 500, 20)
+    admin_client.approve_contribution(empty_part_type, info.value.contribution_id)
+    upload_rows("bright", 500, 20)
+    with pytest.raises(HeldForReviewError):
+        upload_rows("other", 500, 20)
+
+
+def test_retracted_rows_are_no_reference(admin_client, empty_part_type, upload_rows):
+    receipt = upload_rows("faulty", 500, 1000)
+    admin_client.wait_until_published(receipt)
+    with pytest.raises(HeldForReviewError, match="near zero"):
+        upload_rows("healthy", 500)
+    admin_client.retract_contribution(empty_part_type, receipt.contribution_id, reason="gain")
+    admin_client.wait_until_published(upload_rows("healthy", 500))
+    with pytest.raises(HeldForReviewError):
+        upload_rows("faulty", 500, 1000)
+
+
+def test_concurrent_small_uploads_share_one_limit(admin_client, upload_rows):
+    admin_client.wait_until_published(upload_rows("first", 500))
+
+    def is_acknowledged(_):
+        try:
+            return bool(upload_rows("faulty", 8, 1000))
+        except HeldForReviewError:
+            return False
+
+    with ThreadPoolExecutor(12) as threads:
+        assert sum(threads.map(is_acknowledged, range(24))) == 4
+    upload_rows("other", 8, 1000)
+    upload_rows("faulty", 500)

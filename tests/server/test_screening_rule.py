@@ -1,0 +1,115 @@
+"""The screening decision, without a cluster."""
+
+import numpy as np
+import pytest
+
+from refbank.banks.contributions import CONTRIBUTION_DTYPE
+from refbank.server.ledger.screening_rule import (
+    AcceptedRows,
+    Assessment,
+    Influence,
+    assess_upload,
+    charge_upload,
+)
+from refbank.testing.mixture import PROFILES, Mixture
+
+RNG = np.random.default_rng
+
+
+def create_accepted(uploads, capacity=20_000):
+    """`uploads` are (station index, vectors), in ledger order."""
+    table = np.zeros(len(uploads), CONTRIBUTION_DTYPE)
+    table["station_index"], table["row_count"] = zip(
+        *((i, len(v)) for i, v in uploads), strict=True
+    )
+    table["first_vector_id"] = np.cumsum(table["row_count"]) - table["row_count"]
+    return AcceptedRows(table, np.concatenate([v for _, v in uploads]).__getitem__, capacity)
+
+
+def screen_upload(uploads, station_index, vectors, influence=None):
+    accepted, influence = create_accepted(uploads), influence or Influence()
+    own_rows = accepted.sample_station(station_index)
+    assessment = assess_upload(accepted.fit_reference(), vectors, own_rows, influence)
+    return charge_upload(influence, assessment, str(len(uploads)), accepted.cost_limit)
+
+
+def is_held(*arguments):
+    return isinstance(screen_upload(*arguments), str)
+
+
+def sample_uploads(mixture, station_count):
+    return [(index, mixture.sample_patches(2000, index, 0)) for index in range(station_count)]
+
+
+@pytest.mark.parametrize("station_count", [1, 4])
+@pytest.mark.parametrize("profile", PROFILES)
+def test_junk_is_held_and_healthy_uploads_pass(profile, station_count):
+    mixture = Mixture(profile, 0, 7)
+    uploads, healthy = sample_uploads(mixture, station_count), mixture.sample_patches(2000, 9, 1)
+    noise = RNG(0).standard_normal(healthy.shape, np.float32)
+    for junk in (healthy * 0.001, healthy * 10, healthy * 1e15, healthy[:1] * 0, noise):
+        assert is_held(uploads, 9, junk)
+    assert is_held(uploads, 9, healthy.mean(axis=0) + healthy.std(axis=0) * noise)
+    assert is_held(uploads, 9, np.concatenate([healthy, healthy[:300] * 255]))
+    assert is_held(uploads, 9, healthy[:1] + 50 + 0.01 * noise)  # one mode, but a large one
+    rare_mode = healthy[:1] + 50 + 0.01 * noise[:300]
+    for vectors in (
+        healthy,
+        healthy * 1.2,
+        uploads[0][1],
+        np.tile(healthy[:1], (1000, 1)),
+        noise[:20],
+        np.concatenate([healthy, rare_mode]),
+    ):
+        assert not is_held(uploads, 9, vectors)
+
+
+@pytest.mark.parametrize("station_index", [0, 1])
+def test_junk_in_small_uploads_is_bounded(station_index):
+    """The junk that passes must not become the measure of the next upload."""
+    uploads, influence = sample_uploads(Mixture("overlapping", 0), 1), Influence()
+    for seed in range(20):
+        junk = RNG(seed).standard_normal((8, 256), np.float32)
+        if not isinstance(outcome := screen_upload(uploads, station_index, junk, influence), str):
+            uploads, influence = [*uploads, (station_index, junk)], outcome
+    assert len(uploads) == 1 + 4
+    assert "earlier uploads" in outcome
+
+
+def test_resend_is_charged_once_and_healthy_uploads_repay_the_cost():
+    influence = charge_upload(Influence(), Assessment(20, "far"), "a", 32)
+    assert charge_upload(influence, Assessment(20, "far"), "a", 32) == influence
+    assert isinstance(charge_upload(influence, Assessment(20, "far"), "b", 32), str)
+    assert charge_upload(influence, Assessment(-5, ""), "b", 1).cost == 15
+    assert charge_upload(influence, Assessment(-50, ""), "b", 32) == Influence()
+
+
+def test_faulty_first_contributor_is_outvoted():
+    mixture = Mixture("overlapping", 0)
+    uploads = [(5, mixture.sample_patches(16_000, 5, 0) * 255), *sample_uploads(mixture, 1)]
+    assert is_held(uploads, 5, mixture.sample_patches(2000, 5, 1) * 255)
+    assert not is_held(uploads, 1, mixture.sample_patches(2000, 1, 1))
+
+
+def test_approval_extends_to_similar_uploads_of_that_station_only():
+    mixture, approved = Mixture("overlapping", 0), Influence(is_approved=True)
+    uploads = [*sample_uploads(mixture, 3), (5, mixture.sample_patches(2000, 5, 0) * 10)]
+    vectors = mixture.sample_patches(2000, 5, 1)
+    assert not is_held(uploads, 5, vectors * 10, approved)
+    assert not is_held(uploads, 5, vectors, approved)
+    assert is_held(uploads, 5, vectors * 1000, approved)
+    assert is_held(uploads, 0, vectors * 10, approved)
+
+
+@pytest.mark.parametrize("dimension", [1, 2, 3, 16, 1536])
+@pytest.mark.parametrize("scale", [1e-20, 1, 1e12])
+def test_any_dimension_and_scale_is_screened(dimension, scale):
+    rows = (scale * (5 + RNG(0).standard_normal((3, 1000, dimension)))).astype(np.float32)
+    assert not is_held([(0, rows[0])], 1, rows[1])
+    assert is_held([(0, rows[0])], 1, rows[2] * 1000)
+
+
+def test_few_or_repeated_rows_are_no_reference():
+    rows = RNG(0).standard_normal((63, 16), np.float32)
+    for vectors in (rows, np.zeros((500, 16), np.float32), np.tile(rows[:5], (100, 1))):
+        assert create_accepted([(0, vectors)]).fit_reference() is None

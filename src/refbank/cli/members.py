@@ -226,7 +226,16 @@ def recover_metadata(
             "Current versions": [f"{name}={number}" for name, number in report.versions.items()],
             "Next version": report.epoch,
             "Old metadata was readable": report.has_old_store,
+            "Recovered contributions": len(report.recovered_contribution_ids),
+            "Recovered retractions": len(report.recovered_retraction_ids),
             "Dropped contributions": report.dropped_contribution_ids,
+            "Dropped retractions": report.dropped_retraction_ids,
+            "Nodes without readable data": report.unread_node_ids,
         }
     )
+    if report.incomplete_part_types:
+        print(
+            "\nContributions and retractions that only those nodes held are missing, and cannot be "
+            f"listed. This can affect the part types {', '.join(report.incomplete_part_types)}."
+        )
     print("\nStart this node and the other members. They catch up from it.")

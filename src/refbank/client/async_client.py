@@ -9,6 +9,7 @@ from typing import Self
 import msgspec
 
 from refbank.client.calls.administration import AdministrationCalls
+from refbank.client.calls.orphans import OrphanCalls
 from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
@@ -17,7 +18,9 @@ from refbank.client.connection import Connection
 from refbank.protocol.config_files import ClientConfig, read_config_file
 
 
-class AsyncClient(ReviewCalls, StationCalls, ScoringCalls, VersionCalls, AdministrationCalls):
+class AsyncClient(
+    ReviewCalls, StationCalls, ScoringCalls, VersionCalls, OrphanCalls, AdministrationCalls
+):
     """A client for one event loop. Each call retries and fails over until its timeout."""
 
     def __init__(

@@ -13,27 +13,29 @@ import secrets
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Collection, Mapping
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
 
 from refbank.deployment.certificates import create_authority, issue_node_certificate
+from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
 from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
 from refbank.files import lock_directory, sync_directory, write_file_atomically
 from refbank.protocol.credentials import issue_credential
-from refbank.protocol.ledger import Contribution
-from refbank.protocol.messages import Member
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
 from refbank.server.admission import open_metadata_store
 from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
 from refbank.server.admission.progress import Progress
+from refbank.server.admission.sqlite_check import list_data_directories
 from refbank.server.admission.state import EtcdOrigin, StateFile
 from refbank.server.admission.stores import create_ssl_context
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.admission.wal import list_wal_files
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head, decode_head
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
@@ -47,11 +49,12 @@ from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
 from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.tail import ENTRY_DECODER, Tail
-from refbank.storage.blobs import MissingBlobError
+from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
+from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore, Record
-from refbank.storage.sqlite_store import SqliteStore
+from refbank.storage.sqlite_guard import OutdatedFileError, RevisionMarks
+from refbank.storage.sqlite_store import SqliteStore, create_database
 
 _ETCD_START_TIMEOUT_SECONDS = 60.0
 _SQLITE_SUFFIXES = ("-wal", "-shm")
@@ -61,8 +64,18 @@ class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int  # also the number of each part type's next version
     node_ids: list[str]
     versions: dict[str, int]  # the head of each part type
-    has_old_store: bool  # False: unpublished contributions and the credential list are lost
-    dropped_contribution_ids: list[str]  # unpublished, and no reachable node has their vectors
+    has_old_store: bool  # False: the list of credentials and the held uploads are lost
+    # Unpublished entries, by their contribution's ID. Dropped ones cannot be published.
+    recovered_contribution_ids: list[str]
+    recovered_retraction_ids: list[str]
+    dropped_contribution_ids: list[str]
+    dropped_retraction_ids: list[str]
+    unread_node_ids: list[str]  # storage nodes that are unreachable or empty, or keep no copies
+    incomplete_part_types: list[str]  # a majority of the group is unread: more may be missing
+
+
+def _list_ids(entries: Iterable[Entry], entry_type: type[Entry]) -> list[str]:
+    return [get_contribution_id(entry) for entry in entries if isinstance(entry, entry_type)]
 
 
 async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
@@ -71,7 +84,7 @@ async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
         raise UnavailableError("etcd exited")
 
     async def read_store() -> None:
-        await store.transact()
+        await store.read_cached([keys.EPOCH])
 
     try:
         async with asyncio.timeout(_ETCD_START_TIMEOUT_SECONDS):
@@ -103,6 +116,7 @@ class _Recovery:
             cluster_state="new", peer_urls={config.node_id: str(config.member.etcd_peer_url)}
         )
         self._sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+        self._directories = {config.node_id: config.data_directory}  # of stopped storage nodes
 
     @contextlib.asynccontextmanager
     async def _open_store(self, path: Path, epoch: int) -> AsyncIterator[MetadataStore]:
@@ -159,8 +173,24 @@ class _Recovery:
         members = [member for member in self._catalog.list_members() if member.group is not None]
         return list(itertools.chain(*await asyncio.gather(*map(request_catalog, members))))
 
-    async def _check_preconditions(self, lost_node_ids: Collection[str]) -> None:
+    def _add_local_directories(self, locks: contextlib.ExitStack) -> None:
+        """Lock the directories of the other nodes on the SQLite file, and adopt their catalogs."""
+        for node_id, directory in list_data_directories(self._config).items():
+            catalog = Catalog(directory / CATALOG_FILE_NAME, ())
+            member = catalog.members.get(node_id) or self._catalog.members.get(node_id)
+            if node_id != self._config.node_id and member and member.group and directory.is_dir():
+                locks.enter_context(lock_directory(directory, "node"))
+                self._directories[node_id] = directory
+                self._catalog.apply_update(catalog.create_update((0, 0)))
+
+    async def _check_preconditions(
+        self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
+    ) -> None:
         running_ids = await self._collect_catalogs()
+        if self._sqlite_file is not None:
+            if running_ids:
+                raise ConflictError(f"stop {', '.join(running_ids)} first: they use the file")
+            self._add_local_directories(locks)
         if not self._catalog.has_members_record:
             raise ConflictError(
                 f"node {self._config.node_id} and the running nodes have no catalog; choose a "
@@ -170,8 +200,6 @@ class _Recovery:
             if node_id not in self._catalog.members or node_id == self._config.node_id:
                 raise InvalidInputError(f"lost node_id={node_id!r} is not another member")
         if self._sqlite_file is not None:
-            if running_ids:
-                raise ConflictError(f"stop {', '.join(running_ids)} first: they use the file")
             return
         store = open_metadata_store(self._config, self._catalog.list_members)
         try:
@@ -182,64 +210,49 @@ class _Recovery:
             await store.close()
         raise ConflictError("the cluster has a quorum; nodes with empty disks rejoin by themselves")
 
-    async def _read_old_store(self) -> dict[str, Record] | None:
-        """Return the records that outlive a recovery, or None if the old store is gone."""
+    async def _read_old_store(self) -> dict[str, Record]:
+        """Return the records that outlive a recovery; none if the old store is gone."""
         path = self._sqlite_file or self._etcd_directory
         if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
-            return None
+            return {}
         opened_path = self._sqlite_file or shutil.copytree(path, self._work_directory / "old")
         try:
             async with self._open_store(opened_path, 0) as store:
-                prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS]
-                return (await store.transact(reads=prefixes)).records
+                # After a crash, etcd's database can be ahead of its log. etcd then takes each new
+                # log entry for one that it has already applied, so the read must bypass the log.
+                prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS]
+                return (await store.read_cached(prefixes)).records
+        except OutdatedFileError:
+            return {}
         except UnavailableError as error:
             raise UnavailableError(
                 f"cannot read {path}: {error}. Choose another node, or move that path away to "
-                "recover without the unpublished contributions"
+                "recover without the list of credentials and the held uploads"
             ) from error
 
-    async def _find_lost_contributions(self, tails: Mapping[str, Record]) -> list[str]:
-        """Fetch all blobs of this node's group. Return unpublished contributions that have none."""
+    async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
-        directory = self._config.data_directory / "part-types"
-        archives, lost_ids = Archives(directory, coordinator, self._transport), []
-        for name in archives.list_stored_names():
-            archive = await archives.open_archive(name)
-            try:
-                await archive.catch_up(self._catalog.heads.get(name))
-                await archive.fetcher.fetch_blobs(archive.store.history.list_permanent_blobs())
-            except MissingBlobError as error:
-                raise UnavailableError(
-                    f"no reachable node has blob {error.digest} of a published version of "
-                    f"part_type={name!r}; start the other survivors, or restore a backup"
-                ) from error
-            for contribution in Tail.decode(tails, name).contributions:
-                try:
-                    await archive.fetcher.fetch_blobs([contribution.blob])
-                except MissingBlobError:
-                    lost_ids.append(contribution.receipt.contribution_id)
-        return lost_ids
-
-    async def _select_tails(
-        self, old_records: Mapping[str, Record]
-    ) -> tuple[dict[str, Record], list[str]]:
-        """Return the tail records to keep, and the IDs of the dropped contributions."""
-        # A commit publishes the whole tail, so the tail of a superseded head is obsolete.
-        prefixes = tuple(
-            keys.format_tail_prefix(name)
-            for name in self._catalog.part_types
-            if decode_head(old_records, name) == self._catalog.heads.get(name)
-        )
-        tails = {key: record for key, record in old_records.items() if key.startswith(prefixes)}
+        directory = self._config.data_directory / PART_TYPES_DIRECTORY_NAME
+        archives = Archives(directory, coordinator, self._transport)
         heartbeats = asyncio.create_task(
             run_periodically(self._peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS)
         )
         try:
-            lost_ids = await self._find_lost_contributions(tails)
+            recovery = TailRecovery(self._catalog, self._peers, archives, self._directories)
+            return await recovery.recover_tails(old_records)
         finally:
             heartbeats.cancel()
-        kept = {k: r for k, r in tails.items() if _get_contribution_id(r) not in lost_ids}
-        return kept, lost_ids
+
+    def _create_credential_values(self, old_records: Mapping[str, Record]) -> dict[str, bytes]:
+        """The catalog can have revocations that are newer than the old store."""
+        values = {}
+        for key, record in sorted(old_records.items(), key=lambda item: item[1].revision):
+            if key.startswith(keys.CREDENTIALS):
+                credential = msgspec.json.decode(record.value, type=Credential)
+                if credential.credential_id in self._catalog.revoked_ids:
+                    credential = msgspec.structs.replace(credential, revoked=True)
+                values[key] = msgspec.json.encode(credential)
+        return values
 
     def _create_catalog_values(
         self, epoch: int, lost_node_ids: Collection[str]
@@ -270,27 +283,31 @@ class _Recovery:
         new_path.replace(path)
         sync_directory(path.parent)
 
-    async def recover(self, lost_node_ids: Collection[str]) -> RecoveryReport:
-        await self._check_preconditions(lost_node_ids)
-        old_store = await self._read_old_store()
-        old_records = old_store or {}
+    async def recover(
+        self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
+    ) -> RecoveryReport:
+        await self._check_preconditions(lost_node_ids, locks)
+        old_records = await self._read_old_store()
         self._catalog.apply_snapshot(old_records)
-        tails, dropped_ids = await self._select_tails(old_records)
+        tails = await self._recover_tails(old_records)
         # Far fewer than one version is published per millisecond, so no lost one had this number.
         next_versions = (head.next_version for head in self._catalog.heads.values())
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
-        # A tail is ordered by revision, so its keys are written in their old order.
-        ordered_tails = sorted(tails.items(), key=lambda item: item[1].revision)
         # Every bank is published again, because a station's floor may be a lost version.
-        pending_names = {*self._catalog.heads, *(key.split("/")[1] for key in tails)}
+        pending_names = {*self._catalog.heads, *(name for name, e in tails.entries.items() if e)}
         values = {
-            **{key: record.value for key, record in ordered_tails},
+            **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},
-            **{k: r.value for k, r in old_records.items() if k.startswith(keys.CREDENTIALS)},
+            **{k: r.value for k, r in old_records.items() if k.startswith(keys.REVIEWS)},
+            **self._create_credential_values(old_records),
             **self._create_catalog_values(epoch, lost_node_ids),
         }
         new_path = self._work_directory / "new"
+        if self._sqlite_file is not None:
+            # Its revisions exceed those of every earlier file, so nodes refuse all of those.
+            marked_revision = RevisionMarks(self._sqlite_file).read_max_revision()
+            create_database(new_path, max(epoch, marked_revision))
         async with self._open_store(new_path, epoch) as store:
             for key, value in values.items():
                 await store.transact(puts={key: value})
@@ -309,18 +326,19 @@ class _Recovery:
             wal_checksum=None,
             sqlite_revision=0,
         )
+        recovered = list(itertools.chain(*tails.entries.values()))
         return RecoveryReport(
             epoch=epoch,
             node_ids=list(self._catalog.members),
             versions={name: head.version for name, head in self._catalog.heads.items()},
-            has_old_store=old_store is not None,
-            dropped_contribution_ids=dropped_ids,
+            has_old_store=keys.MEMBERS in old_records,
+            recovered_contribution_ids=_list_ids(recovered, Contribution),
+            recovered_retraction_ids=_list_ids(recovered, Retraction),
+            dropped_contribution_ids=_list_ids(tails.dropped, Contribution),
+            dropped_retraction_ids=_list_ids(tails.dropped, Retraction),
+            unread_node_ids=sorted(tails.unread_node_ids),
+            incomplete_part_types=tails.incomplete_part_types,
         )
-
-
-def _get_contribution_id(tail_record: Record) -> str:
-    entry = ENTRY_DECODER.decode(tail_record.value)
-    return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
 
 
 async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) -> RecoveryReport:
@@ -335,9 +353,11 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
     parent = sqlite_file.parent if sqlite_file else config.data_directory
     with (
         lock_directory(config.data_directory, "node"),
+        contextlib.ExitStack() as locks,
         tempfile.TemporaryDirectory(prefix="recovery-", dir=parent) as work_directory,
     ):
         try:
-            return await _Recovery(config, transport, Path(work_directory)).recover(lost_node_ids)
+            recovery = _Recovery(config, transport, Path(work_directory))
+            return await recovery.recover(lost_node_ids, locks)
         finally:
             await transport.close()

@@ -11,13 +11,19 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 from refbank.errors import UnavailableError
 from refbank.files import create_directory, sync_directory, sync_file
 from refbank.formats import check_format_version
 from refbank.storage.metadata import Record, TransactionResult, get_key_range
+from refbank.storage.sqlite_guard import (
+    RevisionMarks,
+    create_outdated_error,
+    create_total,
+    has_pages_of_one_revision,
+)
 
 SQLITE_FORMAT_VERSION = 1
 _TIMEOUT_SECONDS = 3.0
@@ -91,23 +97,56 @@ def _check_condition(database: sqlite3.Connection, key: str, expected: int | byt
     return (record.revision if record else 0) == expected
 
 
+def create_database(path: Path, revision: int) -> None:
+    """Create an empty store whose revisions follow `revision`."""
+    with closing(_open_database(path)) as database:
+        database.execute("UPDATE store SET revision = ?", (revision,))
+
+
 class _Connection:
     """A lazily opened connection with its own thread."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, mark_name: str | None) -> None:
         self._path, self._wal_path = path, Path(f"{path.resolve()}-wal")
+        self._marks, self._mark_name = RevisionMarks(path), mark_name
         self._database: sqlite3.Connection | None = None
+        self._inode = 0
         self._durable_revision = 0
         self.executor = ThreadPoolExecutor(1, "sqlite")
+
+    def _read_min_revision(self) -> int:
+        marked_revision = self._marks.read_max_revision() if self._mark_name else 0
+        return max(marked_revision, self._durable_revision)
+
+    def connect(self) -> sqlite3.Connection:
+        if self._database is None:
+            # Opening a new file would delete the write-ahead log that running nodes still use.
+            if self._read_min_revision() and not self._path.exists():
+                raise create_outdated_error(self._path, "does not exist")
+            self._database = _open_database(self._path)
+            self._inode = self._path.stat().st_ino
+        return self._database
+
+    def _read_revision(self, database: sqlite3.Connection, min_revision: int) -> int:
+        """Return the store's revision, unless the file is outdated."""
+        # A deleted file stays current, because no other process can open it or a new one.
+        with suppress(FileNotFoundError):
+            if self._path.stat().st_ino != self._inode:
+                raise create_outdated_error(self._path, "was replaced while this node ran")
+        revision: int = database.execute("SELECT revision FROM store").fetchone()[0]
+        if revision < min_revision:
+            evidence = f"has revision={revision}, but a node has seen revision={min_revision}"
+            raise create_outdated_error(self._path, evidence)
+        return revision
 
     @contextmanager
     def _open_transaction(self, is_write: bool, deadline: float) -> Iterator[sqlite3.Connection]:
         try:
-            self._database = self._database or _open_database(self._path)
+            database = self.connect()
             lock = _exclude_writers(self._wal_path, deadline) if is_write else nullcontext()
-            with lock, self._database:
-                self._database.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
-                yield self._database
+            with lock, database:
+                database.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
+                yield database
         except sqlite3.DatabaseError as error:
             raise UnavailableError(f"the metadata file {self._path} failed: {error}") from error
 
@@ -122,10 +161,15 @@ class _Connection:
         if time.monotonic() > deadline:
             raise UnavailableError(f"the metadata file {self._path} is locked or slow")
         is_write = bool(puts or deletes)
+        min_revision = self._read_min_revision()  # before the transaction's snapshot
         with self._open_transaction(is_write, deadline) as database:
-            (revision,) = database.execute("SELECT revision FROM store").fetchone()
+            revision = self._read_revision(database, min_revision)
+            may_have_changed = is_write or revision > self._durable_revision
+            if may_have_changed and not has_pages_of_one_revision(database):
+                raise create_outdated_error(self._path, "is older than its write-ahead log")
             succeeded = all(_check_condition(database, *item) for item in conditions.items())
             if succeeded and is_write:
+                create_total(database)
                 revision += 1
                 database.execute("UPDATE store SET revision = ?", (revision,))
                 database.executemany(
@@ -140,6 +184,8 @@ class _Connection:
         # lock blocks all others. Readers therefore also sync before they return a new revision.
         if revision > self._durable_revision:
             sync_file(self._wal_path)
+            if self._mark_name is not None:
+                self._marks.write_mark(self._mark_name, revision)
             self._durable_revision = revision
         return TransactionResult(succeeded, revision, records)
 
@@ -151,8 +197,11 @@ class _Connection:
 class SqliteStore:
     """Implements `MetadataStore`. Reads never wait for a writer."""
 
-    def __init__(self, path: Path) -> None:
-        self._reader, self._writer = _Connection(path), _Connection(path)
+    def __init__(self, path: Path, node_id: str | None = None) -> None:
+        """With a `node_id`, refuse a file that is older than any node has seen."""
+        self._reader = _Connection(path, node_id and f"{node_id}.reader")
+        self._writer = _Connection(path, node_id and f"{node_id}.writer")
+        self._has_connected = False
 
     async def transact(
         self,
@@ -168,9 +217,14 @@ class SqliteStore:
             connection.run_transaction, deadline, conditions or {}, puts or {}, deletes, reads
         )
         try:
-            return await asyncio.get_running_loop().run_in_executor(connection.executor, run)
+            result = await asyncio.get_running_loop().run_in_executor(connection.executor, run)
         except OSError as error:
             raise UnavailableError(f"the metadata file failed: {error}") from error
+        if not self._has_connected:  # Both connections then have the same file open.
+            self._has_connected = True
+            for other in (self._reader, self._writer):
+                other.executor.submit(other.connect)
+        return result
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
         return await self.transact(reads=keys)

@@ -31,6 +31,7 @@ from refbank.server.admission.exchange import EXCHANGE_PATH, ProgressExchange
 from refbank.server.admission.membership import REPAIR_PATH, Membership
 from refbank.server.admission.node_certificates import KEY_DIGESTS_PATH, NodeCertificates
 from refbank.server.admission.progress import Progress, StaleDiskError
+from refbank.server.admission.sqlite_check import SqliteCheck
 from refbank.server.admission.state import StateFile
 from refbank.server.admission.stores import (
     GetMembers,
@@ -71,6 +72,7 @@ class Admission:
         )
         self._exchange = ProgressExchange(config.member, transport, get_members, self._state_file)
         self._is_checked = False
+        self._sqlite_check = SqliteCheck(config, metadata) if config.metadata == "sqlite" else None
         self._etcd_cluster: EtcdCluster | None = None
         self._etcd_member: EtcdMember | None = None
         self._certificates = NodeCertificates(config, transport, get_members)
@@ -111,6 +113,9 @@ class Admission:
 
     def list_etcd_problems(self) -> list[Problem]:
         return self._etcd_member.list_problems() if self._etcd_member else []
+
+    def list_sqlite_problems(self) -> list[Problem]:
+        return self._sqlite_check.list_problems() if self._sqlite_check else []
 
     async def add_member(self, member: Member) -> None:
         await self._membership.add_member(member)
@@ -171,8 +176,7 @@ class Admission:
         await retry_until_available("recording the boot", lambda: self._record_boot(boot_id))
         await self._exchange.wait_until_recorded(boot_id)
         trigger_failpoint("admission-after-boot-record")
-        if self._config.metadata == "sqlite":
-            await retry_until_available("checking the metadata file", self._check_sqlite_revision)
+        await retry_until_available("checking the metadata file", self._check_sqlite_file)
         loops = [
             run_periodically(lambda: self._record_progress(boot_id), PROGRESS_INTERVAL_SECONDS)
         ]
@@ -194,17 +198,12 @@ class Admission:
         )
         self._marker_path.unlink(missing_ok=True)
 
-    async def _check_sqlite_revision(self) -> None:
+    async def _check_sqlite_file(self) -> None:
         """Refuse a deleted or restored metadata file, which would reissue version numbers."""
-        state, result = self._state_file.state, await self._metadata.transact(reads=[keys.EPOCH])
-        assert state.progress is not None
-        if (epoch := decode_epoch(result.records)) > state.progress.epoch:
-            raise StaleDiskError("the metadata file was recovered after this node last ran")
-        if (epoch, result.revision) < (state.progress.epoch, state.sqlite_revision):
-            raise UnavailableError(
-                f"sqlite_file={self._config.sqlite_file} has revision={result.revision}, but this "
-                f"node has seen revision={state.sqlite_revision}; run `refbank cluster recover`"
-            )
+        if self._sqlite_check is not None:
+            epoch, progress = await self._sqlite_check.check_file(), self._state_file.state.progress
+            if progress is not None and epoch > progress.epoch:
+                raise StaleDiskError("the metadata file was recovered after this node last ran")
 
     async def _record_progress(self, boot_id: str) -> None:
         state = self._state_file.state
@@ -212,9 +211,8 @@ class Admission:
         wal_checksum, revision = None, state.sqlite_revision
         if self._etcd_member is not None:
             wal_checksum = await self._etcd_member.compute_wal_checksum()
-        elif self._config.metadata == "sqlite":
-            with contextlib.suppress(UnavailableError):
-                revision = max(revision, (await self._metadata.read_cached([])).revision)
+        elif self._sqlite_check is not None:
+            revision = max(revision, await self._sqlite_check.poll_revision())
         await self._state_file.update_state(
             progress=state.progress.advance_counter(boot_id),
             peer_records=self._exchange.peer_records,
@@ -232,6 +230,7 @@ class Admission:
     # A stale disk
 
     async def _check_membership(self) -> None:
+        await self._check_sqlite_file()
         result = await self._metadata.transact(reads=[keys.MEMBERS])
         if self._config.member not in self._membership.decode_members(result):
             raise UnavailableError(

@@ -30,7 +30,7 @@ def list_etcd_endpoints(node_id: str, members: Sequence[Member]) -> list[str]:
 def open_metadata_store(config: NodeConfig, get_members: GetMembers) -> MetadataStore:
     if config.metadata == "sqlite":
         assert config.sqlite_file is not None
-        return SqliteStore(config.sqlite_file)
+        return SqliteStore(config.sqlite_file, config.node_id)
     return EtcdStore(
         lambda: list_etcd_endpoints(config.node_id, get_members()), create_ssl_context(config)
     )

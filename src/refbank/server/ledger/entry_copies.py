@@ -19,7 +19,13 @@ import numpy as np
 from refbank.banks.contributions import ContributionTable
 from refbank.banks.history import compute_id_key
 from refbank.banks.store import PartTypeStore, read_ledger_chunk
-from refbank.files import create_directory, read_checked_file, sync_directory, write_checked_file
+from refbank.files import (
+    create_directory,
+    read_checked_file,
+    sync_directory,
+    write_checked_file,
+    write_file_atomically,
+)
 from refbank.formats import decode_record
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.limits import validate_name
@@ -27,6 +33,10 @@ from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
 
 ENTRY_COPY_FORMAT_VERSION = 1
+ENTRY_COPIES_PATH = "/internal/entry-copies"
+PART_TYPES_DIRECTORY_NAME = "part-types"
+
+EntriesByPartType = dict[str, list[Entry]]
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +44,11 @@ logger = logging.getLogger(__name__)
 class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
     entry: Contribution | Retraction
+
+
+class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
+    entries: EntriesByPartType = {}
+    initialized_names: set[str] = set()  # see EntryCopies.mark_initialized
 
 
 def get_entry_key(entry: Entry) -> tuple[bool, str]:
@@ -68,6 +83,13 @@ class EntryCopies:
 
     def __init__(self, part_type_directory: Path) -> None:
         self.directory = part_type_directory / "entries"
+        self.marker_path = self.directory / "initialized"
+
+    def mark_initialized(self) -> None:
+        """Record that this disk has copied a whole tail, so that it lacks no entry it confirmed."""
+        if not self.marker_path.exists():
+            create_directory(self.directory)
+            write_file_atomically(self.marker_path, b"")
 
     def _get_path(self, entry: Entry) -> Path:
         is_retraction, contribution_id = get_entry_key(entry)
@@ -110,3 +132,12 @@ class EntryCopies:
             self._get_path(entry).unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError):
             sync_directory(self.directory)
+
+
+def read_all_copies(data_directory: Path) -> NodeCopies:
+    paths = (data_directory / PART_TYPES_DIRECTORY_NAME).glob("*/entries")
+    by_name = {path.parent.name: EntryCopies(path.parent) for path in paths}
+    return NodeCopies(
+        entries={name: copies.list_entries() for name, copies in by_name.items()},
+        initialized_names={name for name, copies in by_name.items() if copies.marker_path.exists()},
+    )

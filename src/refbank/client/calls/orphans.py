@@ -1,0 +1,35 @@
+"""The calls that list, restore and discard acknowledged data which the ledger has lost."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
+from refbank.client.connection import format_path
+from refbank.protocol.orphans import Orphan, OrphanRequest
+
+
+class OrphanCalls(BaseCalls):
+    async def list_orphans(self, *, timeout_seconds: float = TIMEOUT) -> list[Orphan]:
+        """Return the orphans on all reachable storage nodes. Needs a quorum."""
+        return await self._request("GET", "/v1/orphans", list[Orphan], timeout_seconds)
+
+    async def restore_orphans(
+        self, part_type: str, contribution_ids: Sequence[str], *, timeout_seconds: float = TIMEOUT
+    ) -> list[Orphan]:
+        """Put orphans back into the ledger, with their receipts and retractions; return them."""
+        return await self._change_orphans(part_type, "restore", contribution_ids, timeout_seconds)
+
+    async def discard_orphans(
+        self, part_type: str, contribution_ids: Sequence[str], *, timeout_seconds: float = TIMEOUT
+    ) -> list[Orphan]:
+        """Delete orphans for good from the reachable nodes; return them."""
+        return await self._change_orphans(part_type, "discard", contribution_ids, timeout_seconds)
+
+    async def _change_orphans(
+        self, part_type: str, action: str, contribution_ids: Sequence[str], timeout_seconds: float
+    ) -> list[Orphan]:
+        path = format_path(part_type, "orphans", action)
+        message = create_message(OrphanRequest, contribution_ids=contribution_ids)
+        return await self._request("POST", path, list[Orphan], timeout_seconds, message=message)

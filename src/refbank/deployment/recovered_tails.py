@@ -1,0 +1,167 @@
+"""Rebuilds the ledgers' tails from an old store and from the surviving nodes' entry copies."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from refbank.banks.contributions import read_contribution
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.messages import Member
+from refbank.server.cluster.catalog import Catalog, decode_head
+from refbank.server.cluster.peers import Peers
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.archives import Archives
+from refbank.server.ledger.entry_copies import (
+    ENTRY_COPIES_PATH,
+    PART_TYPES_DIRECTORY_NAME,
+    EntriesByPartType,
+    NodeCopies,
+    exclude_published,
+    get_entry_key,
+    read_all_copies,
+)
+from refbank.server.ledger.tail import Entry, Tail, format_entry_keys
+from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.metadata import Record
+
+
+def order_entries(old_entries: Sequence[Entry], copies: Iterable[Entry]) -> list[Entry]:
+    """Return each entry once, contributions first. The old store's entries keep their order."""
+
+    def get_time(entry: Entry) -> float:
+        return (
+            entry.retracted_at if isinstance(entry, Retraction) else entry.receipt.acknowledged_at
+        )
+
+    unique: dict[tuple[bool, str], Entry] = {}
+    for entry in [*old_entries, *sorted(copies, key=get_time)]:
+        unique.setdefault(get_entry_key(entry), entry)
+    return sorted(unique.values(), key=lambda entry: isinstance(entry, Retraction))
+
+
+@dataclass
+class RecoveredTails:
+    entries: EntriesByPartType = field(default_factory=dict)  # in ledger order
+    dropped: list[Entry] = field(default_factory=list)
+    unread_node_ids: set[str] = field(default_factory=set)
+    incomplete_part_types: list[str] = field(default_factory=list)
+
+    def encode_values(self) -> dict[str, bytes]:
+        """Return the tails' records, in the order in which they must be written."""
+        values: dict[str, bytes] = {}
+        for name, entries in self.entries.items():
+            for entry in entries:
+                # After an earlier recovery, two acknowledged contributions can share a sequence.
+                for key in format_entry_keys(name, entry):
+                    values.setdefault(key, msgspec.json.encode(entry))
+        return values
+
+
+class TailRecovery:
+    def __init__(
+        self, catalog: Catalog, peers: Peers, archives: Archives, directories: Mapping[str, Path]
+    ) -> None:
+        """`directories` has the data directories of this node and of stopped local ones."""
+        self._catalog, self._peers, self._archives = catalog, peers, archives
+        self._directories = directories
+
+    async def _open_archive(self, name: str) -> Archive:
+        """Return the archive of `name`, with its history index at exactly the catalog's head."""
+        archive = await self._archives.open_archive(name)
+        paths = [d / PART_TYPES_DIRECTORY_NAME / name / "blobs" for d in self._directories.values()]
+        archive.fetcher.local_sources = [BlobStore(path) for path in paths if path.is_dir()]
+        await archive.catch_up(self._catalog.heads.get(name))
+        return archive
+
+    async def _fetch_published_blobs(self) -> None:
+        for name in self._archives.list_stored_names():
+            try:
+                archive = await self._open_archive(name)
+                await archive.fetcher.fetch_blobs(archive.store.history.list_permanent_blobs())
+            except MissingBlobError as error:
+                raise UnavailableError(
+                    f"no reachable node has blob {error.digest} of a published version of "
+                    f"part_type={name!r}; start the other survivors, or restore a backup"
+                ) from error
+
+    async def _read_copies(self, member: Member) -> NodeCopies:
+        with contextlib.suppress(RefbankError, OSError):
+            if directory := self._directories.get(member.node_id):
+                return await asyncio.to_thread(read_all_copies, directory)
+            body = await self._peers.call_peer(member, "GET", ENTRY_COPIES_PATH)
+            return msgspec.json.decode(body, type=NodeCopies)
+        return NodeCopies()
+
+    async def _has_vectors(self, archive: Archive, contribution: Contribution) -> bool:
+        try:
+            vectors = await archive.fetcher.read_locally(
+                read_contribution, archive.store.blobs, contribution.blob
+            )
+        except MissingBlobError:
+            return False
+        return bool(vectors.shape[1] == archive.part_type.dimension)
+
+    async def _select_entries(
+        self, name: str, entries: Sequence[Entry], trusted: Collection[Entry]
+    ) -> tuple[list[Entry], list[Entry]]:
+        """Split the unpublished `entries` into those that can be published, and the others."""
+        try:
+            archive = await self._open_archive(name)
+        except MissingBlobError:  # Another group is down. Its nodes will report their orphans.
+            return [e for e in entries if e in trusted], [e for e in entries if e not in trusted]
+        history, kept_ids = archive.store.history, set()
+        kept: list[Entry] = []
+        dropped: list[Entry] = []
+        for entry in exclude_published(entries, history.get_table(), archive.version):
+            if isinstance(entry, Retraction):
+                is_kept = entry.contribution_id in kept_ids or bool(
+                    await archive.fetcher.read_locally(
+                        history.get_contribution, entry.contribution_id
+                    )
+                )
+            elif is_kept := entry in trusted or await self._has_vectors(archive, entry):
+                kept_ids.add(entry.receipt.contribution_id)
+            (kept if is_kept else dropped).append(entry)
+        return kept, dropped
+
+    def _list_trusted(self, name: str, old_records: Mapping[str, Record]) -> set[Entry]:
+        """Another group has not necessarily lost disks, so its tail stays even if it is down."""
+        old_head, head = decode_head(old_records, name), self._catalog.heads.get(name)
+        is_current = (old_head and old_head.digest) == (head and head.digest)
+        if is_current and name not in self._archives.list_stored_names():
+            return set(Tail.decode(old_records, name).list_entries())
+        return set()
+
+    async def recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
+        """Also fetch every blob of this node's group."""
+        members = [member for member in self._catalog.list_members() if member.group is not None]
+        replies = await asyncio.gather(*map(self._read_copies, members))
+        by_node = {member.node_id: reply for member, reply in zip(members, replies, strict=True)}
+        await self._fetch_published_blobs()
+        # That step has copied the entries of versions which only this node's history had.
+        own_copies = await self._read_copies(self._peers.member)
+        result = RecoveredTails()
+        for name in sorted({*self._catalog.part_types}.union(*(r.entries for r in replies))):
+            copies = [e for reply in (*replies, own_copies) for e in reply.entries.get(name, ())]
+            entries = order_entries(Tail.decode(old_records, name).list_entries(), copies)
+            part_type = self._catalog.part_types.get(name)
+            if part_type is None:
+                result.dropped += entries
+                continue
+            group = [member.node_id for member in self._catalog.list_group(part_type.group)]
+            unread_ids = [key for key in group if name not in by_node[key].initialized_names]
+            result.unread_node_ids.update(unread_ids)
+            if 2 * len(unread_ids) > len(group):  # They alone can have acknowledged an entry.
+                result.incomplete_part_types.append(name)
+            if entries:
+                trusted = self._list_trusted(name, old_records)
+                result.entries[name], dropped = await self._select_entries(name, entries, trusted)
+                result.dropped += dropped
+        return result

@@ -1,0 +1,23 @@
+"""Acknowledged data that some nodes keep, but that a disaster has removed from the ledger."""
+
+from __future__ import annotations
+
+import msgspec
+
+from refbank.protocol.ledger import Receipt, Retraction
+
+
+class Orphan(msgspec.Struct, frozen=True, kw_only=True):
+    """A contribution, its retraction, or both. A field is None unless the ledger lacks it."""
+
+    part_type: str
+    contribution_id: str
+    receipt: Receipt | None
+    retraction: Retraction | None
+    node_ids: tuple[str, ...]  # the nodes that keep it
+
+
+class OrphanRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """IDs that name no orphan are ignored, so that a request can be repeated."""
+
+    contribution_ids: list[str]

@@ -1,0 +1,134 @@
+"""No node reads or writes a SQLite file that is older than any node has seen."""
+
+import contextlib
+import shutil
+import sqlite3
+
+import pytest
+
+from refbank.storage.sqlite_guard import OutdatedFileError, RevisionMarks
+from refbank.storage.sqlite_store import SqliteStore
+
+
+def copy_database(source_path, target_path):
+    with (
+        contextlib.closing(sqlite3.connect(source_path)) as source,
+        contextlib.closing(sqlite3.connect(target_path)) as target,
+    ):
+        source.backup(target)
+
+
+def restore_database(backup_path, path):
+    for suffix in ("", "-wal", "-shm"):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+    shutil.copy(backup_path, path)
+
+
+async def check_refusal(store, message):
+    for arguments in ({"reads": ["head"]}, {"puts": {"head": b"again"}}):
+        with pytest.raises(OutdatedFileError, match=f"{message}.*cluster recover"):
+            await store.transact(**arguments)
+    await store.close()
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "metadata.sqlite"
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+async def test_node_that_missed_the_last_commit_refuses_the_old_file(path, is_running):
+    lagging, current = SqliteStore(path, "lagging"), SqliteStore(path, "current")
+    await lagging.transact(puts={"head": b"1"})
+    copy_database(path, path.with_name("backup"))
+    await current.transact(puts={"head": b"2"})
+    await current.close()
+    if is_running:
+        copy_database(path.with_name("backup"), path)
+    else:
+        await lagging.close()
+        restore_database(path.with_name("backup"), path)
+        lagging = SqliteStore(path, "lagging")
+    await check_refusal(lagging, "has revision=2, but a node has seen revision=3")
+
+
+async def test_deleted_file_serves_running_nodes_and_is_not_created_again(path):
+    running = SqliteStore(path, "running")
+    await running.transact(puts={"head": b"1"})
+    await running.transact()
+    path.unlink()
+    await check_refusal(SqliteStore(path, "restarted"), "does not exist")
+    assert not path.exists()
+    assert (await running.transact(conditions={"head": b"1"}, puts={"head": b"2"})).succeeded
+    await running.close()
+
+
+async def test_current_copy_cannot_fork_from_the_open_file(path):
+    running = SqliteStore(path, "running")
+    await running.transact(puts={"head": b"1"})
+    await running.transact()
+    copy_database(path, path.with_name("backup"))
+    path.with_name("backup").replace(path)
+    await check_refusal(running, "was replaced")
+
+
+async def test_old_main_file_beside_the_current_log_is_refused(path, tmp_path):
+    store = SqliteStore(path, "node")
+    # The filler puts `head` and `probe` on different pages.
+    await store.transact(puts={"head": b"1", **{f"item/{i}": bytes(500) for i in range(90)}})
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        old_content = path.read_bytes()
+        await store.transact(puts={"head": b"2"})
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        await store.transact(puts={"probe": b""})
+        log_content = (tmp_path / "metadata.sqlite-wal").read_bytes()
+    await store.close()
+    path.write_bytes(old_content)
+    (tmp_path / "metadata.sqlite-wal").write_bytes(log_content)
+    await check_refusal(SqliteStore(path, "node"), "is older than its write-ahead log")
+
+
+async def test_writes_of_an_earlier_release_keep_the_file_valid(path):
+    store = SqliteStore(path, "node")
+    await store.transact(puts={"a": b"1", "b": b"1"})
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute("UPDATE store SET revision = 3")
+        database.execute("DELETE FROM records WHERE key = ?", (b"a",))
+        database.execute("INSERT OR REPLACE INTO records VALUES (?, ?, 3)", (b"b", b"2"))
+    assert (await store.transact(conditions={"a": 0, "b": b"2"}, puts={"c": b""})).succeeded
+    await store.close()
+
+
+@pytest.mark.parametrize("deletes_marks", [False, True])
+@pytest.mark.parametrize("current_starts", [False, True])
+async def test_empty_and_lagging_nodes_form_no_majority_on_an_old_file(
+    create_cluster, tmp_path, deletes_marks, current_starts
+):
+    async with create_cluster(3, "sqlite") as cluster:
+        current, empty, lagging = cluster.nodes
+        path = current.config.sqlite_file
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(lagging)
+        copy_database(path, tmp_path / "backup")
+        await cluster.write_values(current, "committed", 1)
+        await cluster.wait_for_progress(current, empty)
+        await cluster.kill(*cluster.nodes)
+        restore_database(tmp_path / "backup", path)
+        empty.wipe_disk()
+        if deletes_marks:
+            shutil.rmtree(RevisionMarks(path).directory)
+
+        started = cluster.nodes if current_starts else [empty, lagging]
+        for node in started:
+            await node.start()
+        await cluster.wait_until(
+            lambda: all(
+                n.admission.is_admitted or n.admission.list_sqlite_problems() for n in started
+            )
+        )
+        assert not any(node.admission.is_admitted for node in started)
+        assert {p.kind for n in started for p in n.admission.list_sqlite_problems()} == {
+            "metadata_outdated"
+        }
+        assert lagging.admission.can_score and empty.repair_count == 0

@@ -77,7 +77,7 @@ class TailRecovery:
         archive = await self._archives.open_archive(name)
         paths = [d / PART_TYPES_DIRECTORY_NAME / name / "blobs" for d in self._directories.values()]
         archive.fetcher.local_sources = [BlobStore(path) for path in paths if path.is_dir()]
-        await archive.catch_up(self._catalog.heads.get(name))
+        await archive.reset_history(self._catalog.heads.get(name))
         return archive
 
     async def _fetch_published_blobs(self) -> None:

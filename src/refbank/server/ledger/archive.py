@@ -189,6 +189,14 @@ class Archive:
                 if is_due():
                     await (self._extend_history(head.digest) if head else self._discard_versions(0))
 
+    async def reset_history(self, head: Head | None) -> None:
+        """Make the history index end at exactly `head`, which a recovery has chosen."""
+        async with self._catch_up_lock:
+            if head is not None:
+                await self._extend_history(head.digest)
+            elif self.version:
+                await self._discard_versions(0)
+
     async def _read_tail(self) -> Tail:
         """Return the tail from the store, once the history index has the head of that instant."""
         indexed_version = self.version
@@ -255,6 +263,7 @@ class Archive:
                     await self._delete_published_copies(entries)
                     break
         await asyncio.to_thread(self.copies.write_entries, tail.list_entries())
+        await asyncio.to_thread(self.copies.mark_initialized)
         return tail
 
     async def _update_orphans(self, entries: Sequence[Entry], tail: Tail) -> None:

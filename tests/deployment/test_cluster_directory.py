@@ -22,7 +22,7 @@ from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
 
 NODES = [
     NodeSpec(host="192.0.2.1"),
-    NodeSpec(host="storage.example", group="second"),
+    NodeSpec(host="storage.example"),
     NodeSpec(host="2001:db8::1", port=9000),
     NodeSpec(host="192.0.2.4", node_id="plant-1", site="p01", storage=False),
 ]
@@ -71,7 +71,7 @@ def test_bundle_is_self_contained(tmp_path):
         assert config.members == members and config.member == member
         assert verify_token(config.read_secret(), token).role == "admin"
         assert (config.data_directory / BOOTSTRAP_MARKER_NAME).exists() == bool(member.group)
-    assert [member.group for member in members] == ["main", "second", "main", None]
+    assert [member.group for member in members] == ["main", "main", "main", None]
     assert [member.voting for member in members] == [True, True, True, False]
     assert members[2].etcd_peer_url == "https://[2001:db8::1]:9002"
 

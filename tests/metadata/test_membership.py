@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from refbank.deployment.topology import NodeSpec
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.messages import PartType
 from refbank.server.admission import admission, etcd_member
@@ -72,6 +73,9 @@ async def test_unsafe_changes_are_refused(create_cluster, metadata):
         for changes in ({"url": "127.0.0.1"}, {"url": new.url + "/path"}, {"group": None}):
             with pytest.raises(InvalidInputError):
                 await node.admission.add_member(msgspec.structs.replace(new, **changes))
+        for changes in ({"node_id": "Node-1"}, {"group": "Main"}, {"site": "MAIN"}):
+            with pytest.raises(InvalidInputError, match="only by case"):
+                await node.admission.add_member(msgspec.structs.replace(new, **changes))
         live.can_repair = False
         with pytest.raises(UnavailableError, match="only 1 of the 2 remaining"):
             await node.admission.remove_member(dead.config.node_id)
@@ -82,6 +86,22 @@ async def test_unsafe_changes_are_refused(create_cluster, metadata):
         await remove_node(cluster, node, live)
         with pytest.raises(ConflictError, match="0 of 0"):
             await node.admission.remove_member(node.config.node_id)
+
+
+async def test_a_used_group_shrinks_only_for_a_replacement_or_a_failed_node(create_cluster):
+    specs = [NodeSpec(group="voters")] * 3 + [NodeSpec(voting=False)] * 3
+    for is_failed in (False, True):
+        async with create_cluster(specs, "sqlite") as cluster:
+            await cluster.start(*cluster.nodes)
+            node, removed = cluster.nodes[0], cluster.nodes[5]
+            await create_part_type(cluster, node)
+            with pytest.raises(ConflictError, match="group='main' with node_count=2"):
+                await node.admission.remove_member("node-5")
+            if is_failed:
+                await cluster.kill(removed)
+            await node.admission.remove_member("node-5", is_replaced=not is_failed)
+            await cluster.refresh_members(node)
+            assert removed.config.member not in cluster.members
 
 
 async def test_removal_can_be_retried_while_the_majority_is_down(create_cluster):

@@ -184,13 +184,14 @@ async def test_old_disk_counts_only_after_its_blobs_are_repaired(create_cluster,
 
 
 async def test_non_voting_group_exchanges_only_within_itself(create_cluster):
-    specs = [NodeSpec(voting=True)] + [NodeSpec(voting=False, group="archive")] * 3
+    specs = [NodeSpec()] * 3 + [NodeSpec(voting=False, group="archive")] * 3
     async with create_cluster(specs) as cluster:
         await cluster.start(*cluster.nodes)
-        voter, node, *_ = cluster.nodes
-        await cluster.wait_for_progress(*cluster.nodes[1:])
-        assert sorted(node.state.peer_records) == ["node-2", "node-3"]
-        assert not voter.state.peer_records
+        voter, node = cluster.nodes[0], cluster.nodes[3]
+        await cluster.wait_for_progress(*cluster.nodes[:3])
+        await cluster.wait_for_progress(*cluster.nodes[3:])
+        assert sorted(node.state.peer_records) == ["node-4", "node-5"]
+        assert sorted(voter.state.peer_records) == ["node-1", "node-2"]
         await cluster.kill(node)
         node.wipe_disk()
         await cluster.start(node)

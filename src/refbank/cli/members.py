@@ -28,6 +28,11 @@ from refbank.deployment.topology import (
     parse_address,
 )
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.protocol.layout_rules import (
+    MIN_REDUNDANT_NODE_COUNT,
+    check_member_names,
+    count_group_nodes,
+)
 from refbank.protocol.limits import MAX_VOTER_COUNT
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
@@ -75,6 +80,7 @@ def _plan_member(
             voting=spec.storage and sum(other.voting for other in others) < MAX_VOTER_COUNT,
         )
     check_members([*others, member])
+    check_member_names(member, others)
     if (bundle_directory := cluster.get_bundle_directory(member.node_id)).exists():
         raise ConflictError(f"{bundle_directory} exists; choose another --node-id")
     if len({is_loopback_host(get_host(m)) for m in [*others, member]}) > 1:
@@ -85,11 +91,13 @@ def _plan_member(
     return member
 
 
-def _unregister_member(cluster: ClusterDirectory, member: Member) -> None:
+def _unregister_member(cluster: ClusterDirectory, member: Member, *, is_replaced: bool) -> None:
     """Remove `member` from the running cluster, and stop it if it runs from this directory."""
     with open_client(cluster.client_config_path) as client, create_progress() as progress:
         progress.add_task(f"Removing {member.node_id}", total=None)
-        client.remove_member(member.node_id, timeout_seconds=_REMOVAL_TIMEOUT_SECONDS)
+        client.remove_member(
+            member.node_id, is_replaced=is_replaced, timeout_seconds=_REMOVAL_TIMEOUT_SECONDS
+        )
     node = NodeProcess(cluster, member)
     node.attach()
     node.request_stop()
@@ -130,6 +138,9 @@ def add_node(
     node_id: NewNodeIdOption = None,
     site: Annotated[str, typer.Option(help="Site label.")] = "main",
     group: Annotated[str, typer.Option(help="Storage group.")] = "main",
+    new_group: Annotated[
+        bool, typer.Option("--new-group", help="Make this node the first of a new storage group.")
+    ] = False,
     storage: Annotated[bool, typer.Option(help="Keep durable data and run merges.")] = True,
     scoring: Annotated[bool, typer.Option(help="Load shards and score.")] = True,
     voting: Annotated[
@@ -149,7 +160,18 @@ def add_node(
         voting=voting,
     )
     cluster = _open_cluster(directory)
-    _add_member(cluster, _plan_member(cluster, spec), None, as_json)
+    member = _plan_member(cluster, spec)
+    sizes = count_group_nodes(cluster.read_description().members)
+    if member.group is not None and member.group not in sizes and not new_group:
+        raise InvalidInputError(
+            f"group={group!r} does not exist, and a group of one node cannot survive a failure; "
+            f"choose a --group of {sorted(sizes)}, or pass --new-group and add "
+            f"{MIN_REDUNDANT_NODE_COUNT} nodes to it"
+        )
+    _add_member(cluster, member, None, as_json)
+    missing_count = MIN_REDUNDANT_NODE_COUNT - sizes[group] - 1
+    if member.group is not None and missing_count > 0 and not as_json:
+        print(f"Group {group} cannot survive a failure until you add {missing_count} more.")
 
 
 @application.command("remove-node")
@@ -160,7 +182,7 @@ def remove_node(
 ) -> None:
     """Remove a running or dead node, once the others hold its data. Its files stay."""
     cluster = _open_cluster(directory)
-    _unregister_member(cluster, _get_member(cluster, node_id))
+    _unregister_member(cluster, _get_member(cluster, node_id), is_replaced=False)
     cluster.remove_member(node_id)
     cluster.update_client_endpoints()
     if as_json:
@@ -192,7 +214,7 @@ def replace_node(
         **({"group": old.group} if old.group else {}),
     )
     member = _plan_member(cluster, spec, old)
-    _unregister_member(cluster, old)
+    _unregister_member(cluster, old, is_replaced=True)
     _add_member(cluster, member, old, as_json)
 
 

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.layout_rules import check_new_cluster
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import format_etcd_urls
@@ -127,7 +128,7 @@ def create_members(
         candidates = []
     elif len(candidates) > MAX_VOTER_COUNT:
         candidates = candidates[:_VOTER_COUNT_OF_LARGE_CLUSTER]
-    return [
+    members = [
         create_member(
             node,
             f"node-{index}",
@@ -138,6 +139,8 @@ def create_members(
         )
         for index, node in enumerate(nodes)
     ]
+    check_new_cluster(members)
+    return members
 
 
 def check_members(members: Sequence[Member]) -> None:

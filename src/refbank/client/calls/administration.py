@@ -34,9 +34,13 @@ class AdministrationCalls(BaseCalls):
         extractor_id: str | None = None,
         epsilon: float = DEFAULT_EPSILON,
         shard_count: int | None = None,
+        is_restored: bool = False,
         timeout_seconds: float = TIMEOUT,
     ) -> PartType:
-        """Create the part type, or return it if it exists with the same parameters."""
+        """Create the part type, or return it if it exists with the same parameters.
+
+        The name may differ from another only by case if `is_restored`: it comes from a backup.
+        """
         message = create_message(
             PartTypeRequest,
             dimension=dimension,
@@ -45,8 +49,10 @@ class AdministrationCalls(BaseCalls):
             epsilon=epsilon,
             shard_count=shard_count,
         )
-        path = format_path(name)
-        return await self._request("PUT", path, PartType, timeout_seconds, message=message)
+        path, query = format_path(name), {"is_restored": int(is_restored)}
+        return await self._request(
+            "PUT", path, PartType, timeout_seconds, message=message, query=query
+        )
 
     async def get_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
         return await self._request("GET", format_path(name), PartType, timeout_seconds)
@@ -55,10 +61,17 @@ class AdministrationCalls(BaseCalls):
         return await self._request("GET", "/v1/part-types", list[PartType], timeout_seconds)
 
     async def configure_part_type(
-        self, name: str, settings: PartTypeSettings, *, timeout_seconds: float = TIMEOUT
+        self,
+        name: str,
+        settings: PartTypeSettings,
+        *,
+        is_restored: bool = False,
+        timeout_seconds: float = TIMEOUT,
     ) -> PartType:
-        path = format_path(name, "settings")
-        return await self._request("PUT", path, PartType, timeout_seconds, message=settings)
+        path, query = format_path(name, "settings"), {"is_restored": int(is_restored)}
+        return await self._request(
+            "PUT", path, PartType, timeout_seconds, message=settings, query=query
+        )
 
     async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
         return await self._request("GET", "/v1/status", ClusterStatus, timeout_seconds)
@@ -89,6 +102,10 @@ class AdministrationCalls(BaseCalls):
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"
         await self._connection.request_bytes("PUT", path, timeout_seconds, message=member)
 
-    async def remove_member(self, node_id: str, *, timeout_seconds: float = TIMEOUT) -> None:
+    async def remove_member(
+        self, node_id: str, *, is_replaced: bool = False, timeout_seconds: float = TIMEOUT
+    ) -> None:
+        """`is_replaced` permits a loss of redundancy, because another node is added next."""
         path = f"/v1/members/{validate_name(node_id, 'node_id')}"
-        await self._connection.request_bytes("DELETE", path, timeout_seconds)
+        query = {"is_replaced": int(is_replaced)}
+        await self._connection.request_bytes("DELETE", path, timeout_seconds, query=query)

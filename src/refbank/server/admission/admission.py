@@ -120,8 +120,8 @@ class Admission:
     async def add_member(self, member: Member) -> None:
         await self._membership.add_member(member)
 
-    async def remove_member(self, node_id: str) -> None:
-        await self._membership.remove_member(node_id)
+    async def remove_member(self, node_id: str, *, is_replaced: bool = False) -> None:
+        await self._membership.remove_member(node_id, is_replaced=is_replaced)
 
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
         await self._membership.replace_with_spare(failed_id, spare_id)

@@ -40,7 +40,9 @@ _CAUSE_PATTERNS: dict[FailureCause, str] = {
 _STORAGE_PANIC_PATTERN = re.compile(
     r"^(?:panic|fatal error): .*?(?:/bbolt[./]|/mvcc[./]|/wal[./])", re.DOTALL | re.MULTILINE
 )
-_FATAL_LINE_PATTERN = re.compile(r'"level":"(?:fatal|panic)"|^(?:panic|fatal error): ')
+_FATAL_LINE_PATTERN = re.compile(
+    r'"level":"(?:fatal|panic)"|^(?:panic|fatal error): |^unexpected fault'
+)
 
 
 @dataclass(frozen=True)
@@ -70,9 +72,11 @@ def classify_exit(is_signaled: bool, lines: Sequence[str]) -> EtcdFailure:
     """`lines` is the end of etcd's output; `is_signaled` means SIGKILL or SIGTERM."""
     if is_signaled:
         return EtcdFailure("signal", "it was killed")
-    start = next((i for i, line in enumerate(lines) if _FATAL_LINE_PATTERN.search(line)), 0)
+    start = next(
+        (i for i, line in enumerate(lines) if _FATAL_LINE_PATTERN.search(line)), len(lines)
+    )
     summaries = [_summarize_line(line) for line in lines]
-    message = summaries[start][:_MAX_MESSAGE_LENGTH] if lines else "it printed nothing"
+    message = (summaries[start:] or summaries or ["it printed nothing"])[0][:_MAX_MESSAGE_LENGTH]
     for cause, pattern in _CAUSE_PATTERNS.items():
         # An error that etcd survived may explain its exit, but does not condemn its directory.
         searched = summaries[start:] if cause == "corruption" else summaries

@@ -9,7 +9,8 @@ from urllib.parse import urlsplit
 import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
-from refbank.protocol.limits import MAX_VOTER_COUNT
+from refbank.protocol.layout_rules import check_member_names, check_removal
+from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
 from refbank.server.admission.etcd_cluster import EtcdCluster
@@ -86,7 +87,8 @@ class Membership:
         self, change: Callable[[list[Member], TransactionResult], Awaitable[list[Member]]]
     ) -> None:
         while True:
-            seen = await self._metadata.transact(reads=[keys.MEMBERS, keys.PART_TYPES])
+            checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
+            seen = await self._metadata.transact(reads=[*checked_keys, keys.PART_TYPES])
             members = self.decode_members(seen)
             if (changed := await change(members, seen)) == members:
                 return
@@ -94,7 +96,7 @@ class Membership:
             removed = [m for m in members if m.group is not None and m not in changed]
             puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
             result = await self._metadata.transact(
-                conditions={keys.MEMBERS: seen.get_revision(keys.MEMBERS)}, puts=puts
+                conditions={key: seen.get_revision(key) for key in checked_keys}, puts=puts
             )
             if result.succeeded:
                 return
@@ -108,6 +110,9 @@ class Membership:
     async def add_member(self, member: Member) -> None:
         """List `member`. When its node starts, it catches up and joins etcd by itself."""
         _validate_url(member.url, "url", ("https", "http"))
+        validate_name(member.site, "site")
+        if member.group is not None:
+            validate_name(member.group, "group")
         if member.voting and member.group is None:
             raise InvalidInputError("a member with voting=true needs a storage group")
         if self._etcd_cluster is not None and member.voting:
@@ -122,6 +127,7 @@ class Membership:
                     raise ConflictError(
                         f"node {other.node_id} is a member with the same node_id or URL"
                     )
+            check_member_names(member, members)
             if member.is_voter and sum(m.is_voter for m in members) >= MAX_VOTER_COUNT:
                 raise ConflictError(f"at most {MAX_VOTER_COUNT} nodes vote; set voting=false")
             admitted_ids = await self._find_admitted_ids(members, member)
@@ -164,7 +170,7 @@ class Membership:
         )
 
     async def _prepare_removal(
-        self, members: list[Member], removed: Member, seen: TransactionResult
+        self, members: list[Member], removed: Member, seen: TransactionResult, *, is_replaced: bool
     ) -> None:
         """Return once the others have a majority and all blobs without storage node `removed`."""
         node_id, remaining = removed.node_id, [member for member in members if member != removed]
@@ -184,16 +190,21 @@ class Membership:
                     f"removing node {node_id} would leave {name} without a majority: "
                     f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
                 )
+        # A node that is not admitted gives no redundancy that its removal could take away.
+        if node_id in admitted_ids and not is_replaced:
+            check_removal(members, removed, is_group_used=is_group_used)
         if is_group_used:
             await self._require_complete_copies(
                 [member for member in remaining if member.group == removed.group]
             )
 
-    async def remove_member(self, node_id: str) -> None:
+    async def remove_member(self, node_id: str, *, is_replaced: bool = False) -> None:
+        """`is_replaced` means that the caller adds a node with the same roles next."""
+
         async def delete_member(members: list[Member], seen: TransactionResult) -> list[Member]:
             removed = next((member for member in members if member.node_id == node_id), None)
             if removed is not None and removed.group is not None:
-                await self._prepare_removal(members, removed, seen)
+                await self._prepare_removal(members, removed, seen, is_replaced=is_replaced)
             return [member for member in members if member != removed]
 
         await self._change_members(delete_member)
@@ -207,7 +218,7 @@ class Membership:
             failed, spare = by_id.pop(failed_id, None), by_id.get(spare_id)
             if failed is None or failed.group is None or spare is None or not spare.is_spare:
                 return members  # An earlier request has succeeded.
-            await self._prepare_removal(members, failed, seen)
+            await self._prepare_removal(members, failed, seen, is_replaced=True)
             if await self._exchange.exchange_with_peer(failed) is not None:
                 raise UnavailableError(f"node {failed_id} answers, so it is not replaced")
             by_id[spare_id] = _assign_roles(spare, failed)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 
+import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
@@ -17,12 +18,25 @@ from refbank.protocol.messages import (
     PartTypeSettings,
 )
 from refbank.server.api.forwarding import forward_request
-from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.cluster import administration
 from refbank.server.cluster.spares import REPLACEMENT_PATH, ReplacementRequest
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
+
+
+class RestoreQuery(msgspec.Struct, frozen=True):
+    is_restored: bool = False  # The names come from a backup, so they may differ only by case.
+
+
+class RemovalQuery(msgspec.Struct, frozen=True):
+    is_replaced: bool = False  # The caller adds a node with the same roles next.
 
 
 class AdministrationApi:
@@ -63,13 +77,19 @@ class AdministrationApi:
             request.match_info["part_type"],
             await read_message(request, PartTypeRequest),
         )
-        part_type = await administration.create_part_type(self._coordinator, name, message)
+        query = parse_parameters(request.query, RestoreQuery)
+        part_type = await administration.create_part_type(
+            self._coordinator, name, message, is_restored=query.is_restored
+        )
         return create_json_response(part_type)
 
     async def configure_part_type(self, request: web.Request) -> web.Response:
         settings = await read_message(request, PartTypeSettings)
         part_type = await self._coordinator.find_part_type(request.match_info["part_type"])
-        updated = await administration.configure_part_type(self._coordinator, part_type, settings)
+        query = parse_parameters(request.query, RestoreQuery)
+        updated = await administration.configure_part_type(
+            self._coordinator, part_type, settings, is_restored=query.is_restored
+        )
         return create_json_response(updated)
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -113,7 +133,8 @@ class AdministrationApi:
     async def remove_member(self, request: web.Request) -> web.Response:
         node_id = validate_name(request.match_info["node_id"], "node_id")
         assert self._node.admission is not None
-        await self._node.admission.remove_member(node_id)
+        query = parse_parameters(request.query, RemovalQuery)
+        await self._node.admission.remove_member(node_id, is_replaced=query.is_replaced)
         return await self._announce_members()
 
     async def replace_with_spare(self, request: web.Request) -> web.Response:

@@ -9,6 +9,7 @@ import msgspec
 
 from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.credentials import issue_credential
+from refbank.protocol.layout_rules import check_new_name, choose_group
 from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import (
     Credential,
@@ -26,16 +27,16 @@ _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time t
 
 
 def _choose_group(catalog: Catalog) -> str:
-    """Return the storage group whose part types have the least total capacity."""
-    used_bytes = Counter({m.group: 0 for m in catalog.list_members() if m.group is not None})
+    used_bytes: Counter[str] = Counter()  # at full capacity
     for part_type in catalog.part_types.values():
         used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
-    return min(sorted(used_bytes), key=used_bytes.__getitem__)
+    return choose_group(catalog.list_members(), used_bytes)
 
 
 async def create_part_type(
-    coordinator: Coordinator, name: str, request: PartTypeRequest
+    coordinator: Coordinator, name: str, request: PartTypeRequest, *, is_restored: bool = False
 ) -> PartType:
+    """A restored name is not new, so it may differ from another only by case."""
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
     shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
@@ -44,8 +45,11 @@ async def create_part_type(
     while name not in catalog.part_types:
         result = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
         catalog.apply_snapshot(result.records)
+        if not is_restored:
+            check_new_name(name, catalog.part_types, "part_type")
         part_type = PartType(name=name, group=_choose_group(catalog), **resolved)
-        conditions = {key: 0, keys.LAST_PART_TYPE: result.get_revision(keys.LAST_PART_TYPE)}
+        conditions = {k: result.get_revision(k) for k in (keys.LAST_PART_TYPE, keys.MEMBERS)}
+        conditions[key] = 0
         await coordinator.write_catalog(
             conditions, {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()}
         )
@@ -60,8 +64,17 @@ async def create_part_type(
 
 
 async def configure_part_type(
-    coordinator: Coordinator, part_type: PartType, settings: PartTypeSettings
+    coordinator: Coordinator,
+    part_type: PartType,
+    settings: PartTypeSettings,
+    *,
+    is_restored: bool = False,
 ) -> PartType:
+    if not is_restored:
+        sites = {m.site for m in coordinator.catalog.list_members()} | {*part_type.settings.sites}
+        for site in settings.sites:
+            check_new_name(site, sites, "site")
+            sites.add(site)
     updated = msgspec.structs.replace(part_type, settings=settings)
     await coordinator.write_catalog(
         {}, {keys.PART_TYPES + part_type.name: msgspec.json.encode(updated)}
@@ -74,8 +87,17 @@ async def create_credential(
 ) -> IssuedCredential:
     issued = issue_credential(cluster_secret, request.role, request.subject)
     key = keys.CREDENTIALS + issued.credential.credential_id
-    await coordinator.transact(puts={key: msgspec.json.encode(issued.credential)})
-    return issued
+    subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
+    while True:
+        seen = await coordinator.transact(reads=[subject_key])
+        subjects = {c.subject for c in await list_credentials(coordinator) if not c.revoked}
+        check_new_name(request.subject, subjects, "subject")
+        result = await coordinator.transact(
+            conditions={subject_key: seen.get_revision(subject_key)},
+            puts={key: msgspec.json.encode(issued.credential), subject_key: b""},
+        )
+        if result.succeeded:
+            return issued
 
 
 async def restore_credential(coordinator: Coordinator, credential: Credential) -> None:

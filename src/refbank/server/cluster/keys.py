@@ -19,6 +19,7 @@ RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this 
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
 CREDENTIALS = "credentials/"
+CREDENTIAL_SUBJECTS = "credential-subjects/"  # in lowercase; serializes the check for similar ones
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
 DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found stale, or removed
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore

@@ -1,0 +1,133 @@
+"""etcd's directory survives every failure that is no evidence of corruption."""
+
+import json
+import shutil
+
+import msgspec
+import pytest
+
+from refbank.errors import InvalidInputError
+from refbank.server.admission import etcd_member, etcd_version
+from refbank.server.admission.etcd_failures import (
+    classify_exit,
+    compute_restart_delay_seconds,
+    is_following_log,
+    may_discard_directory,
+)
+
+
+def format_line(level, message, **fields):
+    stack = "go.etcd.io/etcd/wal.Open\ngo.etcd.io/bbolt.Open"
+    record = {"level": level, "msg": message, "stacktrace": stack, **fields}
+    return json.dumps(record, separators=(",", ":"))
+
+
+DOWNGRADE = format_line(
+    "fatal", "invalid downgrade; server version is lower than determined cluster version"
+)
+RUNTIME_PANIC = ["panic: runtime error: index out of range [7]", "", "goroutine 9 [running]:"]
+STORAGE_FRAME = "go.etcd.io/bbolt.(*Cursor).search(0xc0)"
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        ([DOWNGRADE], "version"),
+        (["flag provided but not defined: -pre-vote"], "version"),
+        ([format_line("panic", "failed to open database", error="invalid database")], "corruption"),
+        ([format_line("fatal", "failed to read WAL", error="walpb: crc mismatch")], "corruption"),
+        ([*RUNTIME_PANIC, STORAGE_FRAME], "corruption"),
+        (
+            [format_line("panic", "failed to open database", error="permission denied")],
+            "environment",
+        ),
+        (["panic: wal: write: no space left on device", "", STORAGE_FRAME], "environment"),
+        ([*RUNTIME_PANIC, "net/http.serve()", "goroutine 2 [select]:", STORAGE_FRAME], "unknown"),
+        ([format_line("error", "unexpected EOF"), format_line("fatal", "bad key")], "unknown"),
+        ([format_line("error", "failed to read from a peer", error="unexpected EOF")], "unknown"),
+        ([], "unknown"),
+    ],
+)
+def test_exits_are_classified(lines, expected):
+    assert classify_exit(False, lines).cause == expected
+    assert classify_exit(True, lines).cause == "signal"
+
+
+def test_only_corruption_condemns_a_directory_with_votes():
+    causes = ["signal", "environment", "version", "corruption", "unknown"]
+    for holds_votes, expected in ((True, ["corruption"]), (False, ["corruption", "unknown"])):
+        assert [c for c in causes if may_discard_directory(c, holds_votes=holds_votes)] == expected
+
+
+def test_a_member_follows_the_log_only_if_it_keeps_up():
+    assert is_following_log([(10, 10), (13, 12), (15, 15)])
+    for samples in ([], [(10, 10), (10, 10)], [(10, 5), (20, 9)], [(1, 1), None, (9, 9)]):
+        assert not is_following_log(samples)
+
+
+def test_restarts_back_off_up_to_a_limit():
+    delays = [compute_restart_delay_seconds(count) for count in (0, 1, 2, 10**6)]
+    assert delays == [0.3, 0.6, 1.2, 10.0]
+
+
+def install_program(node, directory, version, command):
+    path = directory / "etcd"
+    path.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}" && exit\n{command}\n'
+    )
+    path.chmod(0o700)
+    node.config = msgspec.structs.replace(node.config, etcd_program=str(path))
+
+
+def list_failures(node):
+    return [p.message for p in node.admission.list_etcd_problems() if p.kind == "etcd_failing"]
+
+
+async def test_a_failing_program_costs_no_directory(create_cluster, tmp_path, monkeypatch):
+    restart_counts = []
+    monkeypatch.setattr(
+        etcd_member, "compute_restart_delay_seconds", lambda n: restart_counts.append(n) or 0.01
+    )
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        values = await cluster.write_values(node, "committed")
+        members = set(map(str, await cluster.list_etcd_members(node)))
+        major, minor = etcd_version.read_program_version(node.config)
+        version, run_etcd = f"{major}.{minor}.0", f'exec {shutil.which("etcd")} "$@"'
+        for program, expected in (
+            ((version, f"printf '%s' '{DOWNGRADE}'; exit 1"), "invalid downgrade"),
+            ((version, "echo 'an unforeseen error'; exit 2"), "an unforeseen error"),
+            ((f"{major}.{minor + 2}.0", run_etcd), f"install etcd {major}.{minor} or"),
+        ):
+            await cluster.kill(node)
+            install_program(node, tmp_path, *program)
+            restart_counts.clear()
+            await node.start()
+            await cluster.wait_until(lambda: 6 in restart_counts or node.repair_count)
+            assert node.repair_count == 0
+            (message,) = list_failures(node)
+            assert expected in message
+        install_program(node, tmp_path, version, run_etcd)
+        await cluster.wait_until_admitted(node)
+        assert not list_failures(node)
+        assert set(map(str, await cluster.list_etcd_members(node))) == members
+        await cluster.check_values(values, node)
+
+
+@pytest.mark.parametrize(("version", "message"), [("3.3.15", "is etcd 3.3"), ("", "gave")])
+async def test_a_node_refuses_an_unsupported_program(create_cluster, tmp_path, version, message):
+    async with create_cluster(1) as cluster:
+        install_program(node := cluster.nodes[0], tmp_path, version, "exit 1")
+        with pytest.raises(InvalidInputError, match=f"{message}.*install etcd 3.4 or later"):
+            await node.start()
+        stack, node._stack = node._stack, None
+        await stack.aclose()
+
+
+def test_etcd_opens_the_data_of_its_own_and_the_previous_release():
+    for program_version, cluster_version in (((3, 5), (3, 5)), ((3, 5), (3, 4)), ((3, 6), None)):
+        etcd_version.check_versions(program_version, cluster_version)
+    for program_version in ((3, 4), (3, 7)):
+        with pytest.raises(InvalidInputError, match=r"install etcd 3\.5 or 3\.6"):
+            etcd_version.check_versions(program_version, (3, 5))

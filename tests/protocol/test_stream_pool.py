@@ -15,7 +15,7 @@ class SlowNode:
         await self.may_connect.wait()
         frames = Mock(read_frame=self.may_reply.wait)
         frames.transport.is_closing = lambda: frames.transport.abort.called
-        return PooledStream(frames, Mock())
+        return PooledStream(frames, Mock(headers={}))
 
 
 async def run_ready_tasks():

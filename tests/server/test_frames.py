@@ -1,5 +1,6 @@
 """The framed score protocol, over a raw socket to a real node."""
 
+import contextlib
 import json
 import socket
 import struct
@@ -96,14 +97,14 @@ def test_oversized_frame_is_refused_before_its_body(cluster):
     assert cluster.create_client().score_patches("p", BANK).version == 1
 
 
-def test_revocation_reaches_an_open_connection(cluster):
+def test_revocation_closes_an_open_connection(cluster):
     client = cluster.create_client()
     issued = client.create_credential("station", "s")
     with open_stream(cluster, issued.token) as stream:
         assert "error" not in exchange_frames(stream, HEADER, BANK.tobytes())[0]
         client.revoke_credential(issued.credential.credential_id)
-        reply, _ = exchange_frames(stream, HEADER, BANK.tobytes())
-    assert reply["error"]["code"] == "authentication"
+        with contextlib.suppress(ConnectionResetError):
+            assert stream.read() == b""
 
 
 @pytest.mark.parametrize("uses_gateway", [False, True])

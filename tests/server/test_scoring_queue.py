@@ -1,6 +1,7 @@
+"""The executor and its threads, with real searches."""
+
 import asyncio
 import threading
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,9 +11,22 @@ from refbank.search import ExactIndex, search_indexes
 from refbank.search.threads import map_in_threads
 from refbank.server.scoring import executor
 from refbank.server.scoring.congestion import CongestionMonitor
-from refbank.server.scoring.search_pool import SearchPool
+from refbank.server.scoring.costs import CostEstimates
+from refbank.server.scoring.scheduling import Flow
+from refbank.server.scoring.search_pool import PooledSearch, SearchPool
 
 PATCHES = np.random.default_rng(0).random((800, 16), np.float32)
+FLOW = Flow("healthy", "live", "a")
+
+
+@pytest.fixture(scope="module")
+def indexes():
+    return [ExactIndex.build(np.random.default_rng(1).random((5000, 16), np.float32))]
+
+
+def start_search(pool, search, function):
+    forecast = pool.create_forecast(search.flow, search.estimated_seconds)
+    return asyncio.create_task(pool.run_search(search, forecast, function))
 
 
 def test_only_lasting_congestion_shortens_the_queue():
@@ -29,49 +43,94 @@ def test_only_lasting_congestion_shortens_the_queue():
 
 
 @pytest.mark.parametrize(
-    ("durations", "is_refused"),
+    ("durations", "is_slow"),
     [([0.005] * 5 + [2.0] * 2, False), ([2.0, 0.005], False), ([0.005] + [0.1] * 20, True)],
     ids=["stall", "slow first search", "slower bank"],
 )
-def test_burst_is_refused_only_if_searches_stay_slow(durations, is_refused, monkeypatch):
-    remaining_durations = iter(durations)
-
-    async def run_search(search, is_split):
-        await asyncio.sleep(0)
-        return (None, None), next(remaining_durations, 0.005)
-
-    monkeypatch.setattr(executor, "SearchPool", lambda _: SimpleNamespace(run_search=run_search))
-    queue = executor.ScoringExecutor(1)
-
-    async def send_burst(part_count):
-        searches = (queue.search_patches("a", [], PATCHES, None, None) for _ in range(part_count))
-        return await asyncio.gather(*searches, return_exceptions=True)
-
-    for _ in durations:
-        asyncio.run(send_burst(1))
-    assert isinstance(asyncio.run(send_burst(40))[-1], OverloadedError) == is_refused
+def test_estimate_rises_only_if_searches_stay_slow(durations, is_slow):
+    costs = CostEstimates()
+    for seconds in durations:
+        costs.record_sample("a", "station", seconds / 800)
+    assert (800 * costs.get_seconds_per_patch("a", "station") > 0.025) == is_slow
 
 
-def test_slices_run_on_the_scoring_threads():
-    def list_thread_names():
-        return map_in_threads(lambda _: threading.current_thread().name, range(4), 4)
+@pytest.mark.parametrize("faulty_sample", [1e-9, 0.02])
+def test_one_credential_does_not_move_the_estimates_of_others(faulty_sample):
+    costs = CostEstimates()
+    initial = costs.get_seconds_per_patch("a", "new")
+    for _ in range(50):
+        costs.record_sample("a", "faulty", faulty_sample)
+    assert costs.get_seconds_per_patch("a", "new") == initial
+    assert costs.get_seconds_per_patch("a", "faulty") == pytest.approx(faulty_sample, rel=0.1)
 
-    names, seconds = asyncio.run(SearchPool(1).run_search(list_thread_names, is_split=True))
-    assert names == ["scoring_0"] * 4
-    assert seconds > 0
+
+def test_slices_never_exceed_the_thread_count():
+    running, counts = [], []
+
+    def count_running_slices(item):
+        running.append(item)
+        counts.append(len(running))
+        threading.Event().wait(0.001)
+        running.remove(item)
+        return item
+
+    async def run_split_search():
+        search = PooledSearch(FLOW, 0.01)
+        await start_search(
+            SearchPool(2), search, lambda: map_in_threads(count_running_slices, range(20), 20)
+        )
+        return search.used_seconds
+
+    assert asyncio.run(run_split_search()) > 0
+    assert len(counts) == 20 and max(counts) <= 2
+
+
+@pytest.mark.parametrize("slice_count", [1, 3])
+def test_endless_search_pauses_for_a_part_and_stops_when_cancelled(indexes, slice_count):
+    endless = PooledSearch(Flow("faulty", "live", "b"), 0.004)
+    has_started, has_stopped = threading.Event(), threading.Event()
+
+    def search_forever():
+        try:
+            while True:
+                has_started.set()
+                options = {"thread_count": slice_count, "cancellation": endless.cancellation}
+                search_indexes(indexes, PATCHES, **options)
+        finally:
+            has_stopped.set()
+
+    async def run_searches():
+        pool = SearchPool(1)
+        task = start_search(pool, endless, search_forever)
+        await asyncio.to_thread(has_started.wait)
+        assert await start_search(pool, PooledSearch(FLOW, 0.004), lambda: endless.is_paused)
+        task.cancel()
+        await asyncio.to_thread(has_stopped.wait)
+        assert pool.create_forecast(FLOW, 0.004).backlog_seconds == 0
+
+    asyncio.run(run_searches())
 
 
 @pytest.mark.parametrize("top_count", [None, 5])
-def test_concurrent_split_searches_are_exact(top_count, monkeypatch):
+def test_split_paused_and_cancelled_searches_leave_the_others_exact(
+    indexes, top_count, monkeypatch
+):
     monkeypatch.setattr(executor, "_MAX_UNSPLIT_SECONDS", 0.0)
-    indexes = [ExactIndex.build(np.random.default_rng(1).random((5000, 16), np.float32))]
     queue = executor.ScoringExecutor(3)
 
     async def send_burst():
-        return await asyncio.gather(
-            *(queue.search_patches("a", indexes, PATCHES, None, top_count) for _ in range(40))
-        )
+        tasks = []
+        for index in range(60):
+            flow = Flow(f"s{index % 5}", "background" if index % 2 else "live", "a")
+            search = queue.search_patches(flow, indexes, PATCHES, None, top_count)
+            tasks.append(asyncio.create_task(search))
+            await asyncio.sleep(0.001)
+            if index % 7 == 6:
+                tasks.pop(-2).cancel()
+        return await asyncio.gather(*tasks, return_exceptions=True)
 
     expected = search_indexes(indexes, PATCHES, top_count=top_count)
-    for result in asyncio.run(send_burst()):
+    results = [r for r in asyncio.run(send_burst()) if not isinstance(r, OverloadedError)]
+    assert len(results) >= 6
+    for result in results:
         np.testing.assert_array_equal(result[:2], expected)

@@ -11,7 +11,9 @@ from refbank.client.failover import NodeHealth
 from refbank.client.replicas import Replicas, RouteSource, Shards
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.messages import Credential
 from refbank.protocol.routing import Router
 from refbank.protocol.scores import (
     SHARD_SCORES_PATH,
@@ -23,6 +25,8 @@ from refbank.protocol.scores import (
 from refbank.protocol.transport import Transport, create_error
 from refbank.vectors import Distances, VectorIds, Vectors
 
+_DEFAULT_OPTIONS = CallOptions()
+
 
 async def request_shard_scores(
     transport: Transport,
@@ -31,13 +35,13 @@ async def request_shard_scores(
     patches: Vectors,
     upper_bounds: Distances | None = None,
     excluded_ids: VectorIds | None = None,
+    options: CallOptions = _DEFAULT_OPTIONS,
 ) -> tuple[ScoreResult, ShardReply]:
     """Return one node's scores and the header that came with them."""
     body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
     body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
-    frame = await transport.exchange_frames(
-        url, SHARD_SCORES_PATH, msgspec.json.encode(request), body
-    )
+    header = msgspec.json.encode(request) + options.encode_extension()
+    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body)
     reply = msgspec.json.decode(frame.header, type=ShardReply)
     if reply.error is not None:
         raise create_error(reply.error)
@@ -56,24 +60,44 @@ class FanOut:
         routes: RouteSource,
         site: str | None,
     ) -> None:
-        self._transport, self._routes = transport, routes
-        self._replicas = Replicas(transport, health, routes, site)
+        self._transport, self._health, self._routes, self._site = transport, health, routes, site
+        self._replicas: dict[tuple[Priority, Credential | None], Replicas] = {}
         self._routing: tuple[Manifest, Router] | None = None
 
     async def close(self) -> None:
-        await self._replicas.close()
+        for replicas in list(self._replicas.values()):
+            await replicas.close()
+
+    def _get_replicas(self, options: CallOptions) -> Replicas:
+        """A node delays and refuses each caller and priority separately, so the latencies and
+        refusals of one must not change where and when the others are sent or hedged."""
+        key = (options.priority, options.caller)
+        if key not in self._replicas:
+            health = self._health if key == ("live", None) else NodeHealth()
+            probe_options = CallOptions(options.priority, caller=options.caller)
+            header = probe_options.encode_extension(self._routes.get_route().part_type.name)
+            self._replicas[key] = Replicas(
+                self._transport, health, self._routes, self._site, header
+            )
+        return self._replicas[key]
 
     async def score_patches(
-        self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None = None
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None = None,
+        options: CallOptions = _DEFAULT_OPTIONS,
     ) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
         route = self._routes.get_route()
-        groups = self._replicas.group_shards(route)
+        groups = self._get_replicas(options).group_shards(route)
         if len(groups) > 1:
-            return await self._score_in_two_rounds(groups, patches, query, excluded_ids)
+            return await self._score_in_two_rounds(groups, patches, query, excluded_ids, options)
         if query.version is None and route.version > (query.min_version or 0):
             query = msgspec.structs.replace(query, digest=route.digest)
-        return await self._score_shards(next(iter(groups)), patches, None, query, excluded_ids)
+        return await self._score_shards(
+            next(iter(groups)), patches, None, query, excluded_ids, options
+        )
 
     async def _score_shards(
         self,
@@ -82,6 +106,7 @@ class FanOut:
         upper_bounds: Distances | None,
         query: ScoreQuery,
         excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         request = ShardRequest(
             part_type=self._routes.get_route().part_type.name,
@@ -91,10 +116,10 @@ class FanOut:
             has_bounds=upper_bounds is not None,
             has_exclusions=excluded_ids is not None,
         )
-        return await self._replicas.send_request(
+        return await self._get_replicas(options).send_request(
             request,
             lambda url: request_shard_scores(
-                self._transport, url, request, patches, upper_bounds, excluded_ids
+                self._transport, url, request, patches, upper_bounds, excluded_ids, options
             ),
         )
 
@@ -116,6 +141,7 @@ class FanOut:
         patches: Vectors,
         query: ScoreQuery,
         excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         """Send each patch to its home shard, then to each shard that could hold a nearer row."""
         manifest, router = await self._load_routing(
@@ -137,7 +163,9 @@ class FanOut:
                 return
             upper_bounds = None if is_first_round else distances[rows]
             ids = None if excluded_ids is None else excluded_ids[rows]
-            result = await self._score_shards(shards, patches[rows], upper_bounds, shard_query, ids)
+            result = await self._score_shards(
+                shards, patches[rows], upper_bounds, shard_query, ids, options
+            )
             if result.digest != manifest.digest:
                 raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
             is_nearer = (result.distances < distances[rows]) | (

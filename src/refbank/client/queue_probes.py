@@ -28,8 +28,8 @@ _PROBE_TIMEOUT_SECONDS = 10.0
 class QueueProber:
     """The probes of one part type."""
 
-    def __init__(self, transport: Transport, health: NodeHealth) -> None:
-        self._transport, self._health = transport, health
+    def __init__(self, transport: Transport, health: NodeHealth, header: bytes = b"") -> None:
+        self._transport, self._health, self._header = transport, health, header
         self._gain_seconds = 0.0  # moving average; probes are sent while it is positive
         self._probes: dict[str, asyncio.Task[ProbeReply | RefbankError]] = {}
         self._probed_at: dict[str, float] = {}
@@ -49,7 +49,9 @@ class QueueProber:
     async def _request_backlog(self, url: str) -> ProbeReply | RefbankError:
         try:
             async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
-                frame = await self._transport.exchange_frames(url, SHARD_SCORES_PATH, b"", ())
+                frame = await self._transport.exchange_frames(
+                    url, SHARD_SCORES_PATH, self._header, ()
+                )
         except RefbankError as error:
             self._health.record_failure(url, unreachable=isinstance(error, NodeUnreachableError))
             return error

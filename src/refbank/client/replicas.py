@@ -42,11 +42,16 @@ class RouteSource(Protocol):
 
 class Replicas:
     def __init__(
-        self, transport: Transport, health: NodeHealth, routes: RouteSource, site: str | None
+        self,
+        transport: Transport,
+        health: NodeHealth,
+        routes: RouteSource,
+        site: str | None,
+        probe_header: bytes = b"",
     ) -> None:
         self._health, self._routes, self._site = health, routes, site
         self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
-        self._prober = QueueProber(transport, health)
+        self._prober = QueueProber(transport, health, probe_header)
         self._lagging_until: dict[str, float] = {}  # by URL
         self._contacted_urls: set[str] = set()  # their handshakes may still be running
 

@@ -16,6 +16,7 @@ from refbank.client.fan_out import FanOut
 from refbank.client.preconnection import connect_to_replicas
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
@@ -26,6 +27,7 @@ ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _ROUTE_URL_CHANGE_PROBABILITY = 0.1  # a partitioned endpoint can give a usable but stale route
 _REQUEST_BYTES = 8 * 2**20
+_REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
 _MAX_RETRY_TOKENS = 10.0
 _RETRY_TOKENS_PER_ANSWER = 0.05
@@ -112,7 +114,11 @@ class Scorer:
                 await self._refresh_route()
 
     async def _score_once(
-        self, patches: Vectors, query: ScoreQuery, excluded_ids: VectorIds | None
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         if not self._has_route():
             await self._fetch_first_route()
@@ -120,7 +126,7 @@ class Scorer:
             self.request_refresh()
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
         try:
-            return await self._fan_out.score_patches(patches, query, excluded_ids)
+            return await self._fan_out.score_patches(patches, query, excluded_ids, options)
         except UnavailableError as error:
             if not isinstance(error, OverloadedError):
                 # Not `sort_urls`, which prefers the nodes in use: without a reachable voter, a
@@ -139,7 +145,8 @@ class Scorer:
                 "POST",
                 format_path(self._part_type, "scores"),
                 first_url=self._connection.get_last_answering_url(),
-                is_live_part=len(patches) < 2 * PATCHES_PER_PART,
+                is_live_part=options.priority == "live",
+                headers=options.encode_headers(),
                 query=parameters,
                 chunks=chunks,
             )
@@ -151,17 +158,22 @@ class Scorer:
         query: ScoreQuery,
         timeout_seconds: float,
         excluded_ids: VectorIds | None,
+        priority: Priority,
     ) -> ScoreResult:
+        options = CallOptions(priority, time.monotonic() + timeout_seconds)
+
         async def attempt_scoring() -> ScoreResult:
             if self.floor is None or query.version not in (None, self.floor[0]):
-                return await self._score_once(patches, query, excluded_ids)
+                return await self._score_once(patches, query, excluded_ids, options)
             version, digest = self.floor
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
-            return await self._score_once(patches, floor_query, excluded_ids)
+            return await self._score_once(patches, floor_query, excluded_ids, options)
 
         def may_retry_overload(elapsed_seconds: float) -> bool:
-            """A bulk request waits. A live part is retried briefly, and only within a budget
+            """A background request waits. A live part is retried briefly, and only within a budget
             that a sustained overload exhausts, since retries would then deepen it."""
+            if priority == "background":
+                return True
             part_count = max(1.0, len(patches) / PATCHES_PER_PART)
             if elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count**2:
                 return False
@@ -182,9 +194,10 @@ class Scorer:
         query: ScoreQuery,
         timeout_seconds: float | None,
         excluded_ids: VectorIds | None,
+        priority: Priority = "live",
     ) -> ScoreResult:
         """Score any number of patches on one version, which is at or above the floor."""
-        batch_size = _REQUEST_BYTES // patches[0].nbytes
+        batch_size = min(_REQUEST_BYTES // patches[0].nbytes, _REQUEST_PATCH_COUNT)
         starts = range(0, len(patches), batch_size)
         if timeout_seconds is None:
             timeout_seconds = DEFAULT_TIMEOUT_SECONDS * len(starts)
@@ -196,7 +209,9 @@ class Scorer:
                 batch = patches[start : start + batch_size]
                 ids = None if excluded_ids is None else excluded_ids[start : start + batch_size]
                 remaining_seconds = round(max(deadline - time.monotonic(), 0.0), 3)
-                results.append(await self._score_batch(batch, batch_query, remaining_seconds, ids))
+                results.append(
+                    await self._score_batch(batch, batch_query, remaining_seconds, ids, priority)
+                )
                 version, digest = results[0].version, results[0].digest
                 batch_query = msgspec.structs.replace(query, version=version, digest=digest)
             digests = {result.digest for result in results}

@@ -2,6 +2,10 @@
 
 A frame is the sizes of its header and body as two little-endian uint32, the body, and the header.
 The two sides alternate: a request, then its reply. Closing the connection cancels a request.
+
+If the upgrade's response has `EXTENSIONS_HEADER`, a request's header may end with
+`EXTENSION_SEPARATOR` and an extension, and the caller may cancel a request with a bare prefix. The
+request then still gets its one reply.
 """
 
 from __future__ import annotations
@@ -14,8 +18,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 UPGRADE_PROTOCOL = "tcp"  # the token for a raw byte stream, which aiohttp recognizes
+EXTENSIONS_HEADER = "Refbank-Frame-Extensions"
+EXTENSION_SEPARATOR = b"\0"  # JSON cannot contain it
 MAX_FRAME_HEADER_BYTES = 2**16
+MAX_FRAME_BODY_BYTES = 2**28 + 2**23  # the largest score request as float32, with its bounds
 _PREFIX = struct.Struct("<II")
+_CANCELLATION_SIZES = (2**32 - 1, 0)
 _DISCARDED = memoryview(bytearray(2**18))
 
 
@@ -24,30 +32,61 @@ class Frame(NamedTuple):
     body: memoryview
 
 
+def encode_frame(header: bytes, body: Sequence[bytes | memoryview]) -> list[bytes | memoryview]:
+    return [_PREFIX.pack(len(header), sum(map(len, body))), *body, header]
+
+
 class FrameStream(asyncio.BufferedProtocol):
     """Takes over `transport`. Its previous protocol still learns when the connection closes."""
 
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport, self._previous = transport, transport.get_protocol()
+        self.is_cancelled = False  # the last request that was received
+        self.on_cancellation: Callable[[], None] | None = None
         self._prefix = memoryview(bytearray(_PREFIX.size))
         self._waiter: asyncio.Future[Frame | None] | None = None
-        self._accept_body: Callable[[int], bool] | None = None
+        self._may_continue: Callable[[int], bool] | None = None
         self._sizes: tuple[int, int] | None = None  # once the prefix is complete
-        self._payload: memoryview | None = None  # None while a refused frame is discarded
+        self._payload: memoryview | None = None  # None while a frame is discarded
         self._received_bytes = 0
+        self._is_interrupted = False
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
         transport.set_protocol(self)
 
-    def write_frame(self, header: bytes, body: Sequence[bytes | memoryview] = ()) -> None:
+    def _write_chunks(self, chunks: Sequence[bytes | memoryview]) -> None:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection is closed")
-        self.transport.writelines([_PREFIX.pack(len(header), sum(map(len, body))), *body, header])
+        self.transport.writelines(chunks)
+
+    def write_frame(self, header: bytes, body: Sequence[bytes | memoryview] = ()) -> None:
+        self._write_chunks(encode_frame(header, body))
+
+    def write_cancellation(self) -> None:
+        self._write_chunks([_PREFIX.pack(*_CANCELLATION_SIZES)])
+
+    async def write_chunk(self, chunk: memoryview) -> None:
+        """Write a piece of an encoded frame, once the peer has read the earlier ones."""
+        await self._is_writable.wait()
+        self._write_chunks([chunk])
 
     def read_frame(
-        self, accept_body: Callable[[int], bool] | None = None
+        self, may_continue: Callable[[int], bool] | None = None
     ) -> asyncio.Future[Frame | None]:
-        """Return the next frame, or discard it and return None if `accept_body(size)` is false."""
-        self._waiter, self._accept_body = asyncio.get_running_loop().create_future(), accept_body
+        """Return the next frame. `may_continue` gets the size of each piece that has arrived.
+
+        If it returns False for an incomplete frame, reading stops and the result is None. The
+        next call continues with that frame.
+        """
+        self._waiter, self._may_continue = asyncio.get_running_loop().create_future(), may_continue
+        if self._is_interrupted and not self.transport.is_closing():
+            self._is_interrupted = False
+            self.transport.resume_reading()
         return self._waiter
+
+    def discard_frame(self) -> None:
+        """Free the incomplete frame. `read_frame` skips its remainder, and returns it empty."""
+        self._payload = None
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._sizes is None:
@@ -57,27 +96,48 @@ class FrameStream(asyncio.BufferedProtocol):
         return self._payload[self._received_bytes :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        if self._waiter is None or self._waiter.done():  # The peer sent out of turn.
-            self.transport.abort()
-            return
         self._received_bytes += nbytes
         if self._sizes is None:
             if self._received_bytes < _PREFIX.size:
                 return
-            header_bytes, body_bytes = self._sizes = _PREFIX.unpack(self._prefix)
+            header_bytes, body_bytes = sizes = _PREFIX.unpack(self._prefix)
             self._received_bytes = 0
-            if header_bytes <= MAX_FRAME_HEADER_BYTES and (
-                self._accept_body is None or self._accept_body(body_bytes)
-            ):
-                self._payload = np.empty(header_bytes + body_bytes, np.uint8).data
+            self.is_cancelled = sizes == _CANCELLATION_SIZES
+            if self.is_cancelled:
+                if self.on_cancellation is not None:  # It can cross the reply.
+                    self.on_cancellation()
+                return
+            if header_bytes > MAX_FRAME_HEADER_BYTES or body_bytes > MAX_FRAME_BODY_BYTES:
+                self.transport.abort()
+                return
+            # The pages of a large buffer take memory only once they are written.
+            self._sizes, self._payload = sizes, np.empty(header_bytes + body_bytes, np.uint8).data
+        if self._waiter is None or self._waiter.done():  # The peer sent out of turn.
+            self.transport.abort()
+            return
+        may_continue = self._may_continue is None or self._may_continue(nbytes)
         if self._received_bytes == sum(self._sizes):
-            payload, size = self._payload, self._sizes[1]
+            payload, size = self._payload or memoryview(b""), self._sizes[1]
             self._sizes, self._payload, self._received_bytes = None, None, 0
-            self._waiter.set_result(
-                None if payload is None else Frame(payload[size:], payload[:size])
-            )
+            self._finish_read(Frame(payload[size:], payload[:size]))
+        elif not may_continue:
+            self._is_interrupted = True
+            self.transport.pause_reading()
+            self._finish_read(None)
+
+    def _finish_read(self, frame: Frame | None) -> None:
+        assert self._waiter is not None
+        self._waiter.set_result(frame)
+        self._waiter = self._may_continue = None  # An idle stream must not keep the frame alive.
+
+    def pause_writing(self) -> None:
+        self._is_writable.clear()
+
+    def resume_writing(self) -> None:
+        self._is_writable.set()
 
     def connection_lost(self, exc: Any) -> None:
         self._previous.connection_lost(exc)
+        self._payload = None
         if self._waiter is not None and not self._waiter.done():
             self._waiter.set_exception(ConnectionResetError("the connection was closed"))

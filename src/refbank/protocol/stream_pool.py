@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from refbank.concurrency import cancel_tasks
-from refbank.protocol.frames import Frame, FrameStream
+from refbank.protocol.frames import EXTENSION_SEPARATOR, EXTENSIONS_HEADER, Frame, FrameStream
 
 T = TypeVar("T")
 
@@ -33,6 +33,10 @@ class PooledStream:
     upgrade: aiohttp.ClientResponse  # owns the connection
     used_at: float = 0.0
 
+    @property
+    def has_extensions(self) -> bool:
+        return EXTENSIONS_HEADER in self.upgrade.headers
+
     def close(self) -> None:
         self.frames.transport.abort()
         self.upgrade.close()
@@ -47,10 +51,16 @@ class StreamPool:
 
     async def exchange_frames(self, header: bytes, body: Sequence[bytes | memoryview]) -> Frame:
         stream = await self._take_stream()
+        if not stream.has_extensions:
+            header = header.partition(EXTENSION_SEPARATOR)[0]
         exchange = _start_task(self._exchanges, self._exchange_frames(stream, header, body))
         try:
             return await asyncio.shield(exchange)
         except asyncio.CancelledError:
+            # The exchange was scheduled before this task could resume, so it has sent its frame.
+            if stream.has_extensions and not exchange.done():
+                with contextlib.suppress(ConnectionError):
+                    stream.frames.write_cancellation()
             asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, exchange.cancel)
             raise
 
@@ -59,8 +69,8 @@ class StreamPool:
     ) -> Frame:
         try:
             stream.frames.write_frame(header, body)
-            if (reply := await stream.frames.read_frame()) is None:
-                raise ConnectionError("the reply's header is too long")
+            reply = await stream.frames.read_frame()
+            assert reply is not None
         except BaseException:
             stream.close()
             raise

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import ctypes
 import faulthandler
+import functools
 import gc
 import os
 import platform
@@ -25,7 +26,9 @@ from threadpoolctl import threadpool_limits
 from refbank.concurrency import log_loop_error
 from refbank.files import lock_directory
 from refbank.server.api.application import create_application
+from refbank.server.api.connections import AUTHENTICATION_SECONDS, Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
+from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.server.logs import configure_logging
 from refbank.server.node import Node
@@ -65,27 +68,42 @@ async def _serve_requests(config: NodeConfig) -> bool:
     if url.scheme == "https":
         ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         ssl_context.load_cert_chain(config.certificate, config.private_key)
+    connections = ConnectionRegistry()
     runner = web.AppRunner(
-        create_application(node),
-        access_log=None,
-        handler_cancellation=True,
-        auto_decompress=False,
-        read_bufsize=2**20,
-        shutdown_timeout=1.0,
+        create_application(node), handler_cancellation=True, shutdown_timeout=1.0
     )
     await runner.setup()
+    assert runner.server is not None
+    create_connection = functools.partial(Connection, runner.server, connections)
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
     with socket.create_server((config.listen_host, url.port), family=family) as listener:
-        for _ in range(_LISTENER_COUNT):
-            site = web.SockSite(runner, listener.dup(), ssl_context=ssl_context, backlog=4096)
-            await site.start()
+        servers = [
+            await loop.create_server(
+                create_connection,
+                sock=listener.dup(),
+                backlog=4096,
+                ssl=ssl_context,
+                ssl_handshake_timeout=AUTHENTICATION_SECONDS if ssl_context else None,
+            )
+            for _ in range(_LISTENER_COUNT)
+        ]
+
+    async def close_revoked_connections() -> None:
+        connections.close_connections(node.catalog.revoked_ids)
+
+    revoking = asyncio.create_task(
+        run_periodically(close_revoked_connections, 1.0, node.catalog.changed)
+    )
     gc.freeze()
     running = asyncio.create_task(node.run())
     stopping = asyncio.create_task(stop_requested.wait())
     await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
     node.start_draining()
     await asyncio.sleep(_DRAIN_SECONDS)
+    for server in servers:
+        server.close()
     await runner.cleanup()
+    revoking.cancel()
     running.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await running

@@ -17,6 +17,7 @@ from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.ledger import ContributionQuery, ContributionRecord, Receipt
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
+    MAX_CONTRIBUTION_ROW_COUNT,
     MAX_WAIT_SECONDS,
     PAGE_SIZE,
     validate_name,
@@ -87,10 +88,11 @@ class LedgerCalls(ScoringCalls, VersionCalls):
             receipt_signature=receipt_signature,
         )
         rows = convert_to_rows(vectors)
-        if rows.nbytes > MAX_CONTRIBUTION_BYTES:
+        if rows.nbytes > MAX_CONTRIBUTION_BYTES or len(rows) > MAX_CONTRIBUTION_ROW_COUNT:
             raise InvalidInputError(
-                f"vectors has {rows.nbytes} bytes; the limit of one contribution is "
-                f"{MAX_CONTRIBUTION_BYTES} bytes, so split it"
+                f"vectors has {rows.nbytes} bytes in {len(rows)} rows; the limit of one "
+                f"contribution is {MAX_CONTRIBUTION_BYTES} bytes and "
+                f"{MAX_CONTRIBUTION_ROW_COUNT} rows, so split it"
             )
         return await self._request_ledger(
             part_type,

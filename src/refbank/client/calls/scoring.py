@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike
 from refbank.client.calls.base import BaseCalls, create_message
 from refbank.client.connection import Connection
 from refbank.client.scorer import Scorer
+from refbank.protocol.call_options import Priority, select_priority
 from refbank.protocol.limits import (
     validate_name,
 )
@@ -39,6 +40,7 @@ class ScoringCalls(BaseCalls):
         top_count: int | None = None,
         excluded_vector_ids: ArrayLike | None = None,
         extractor_id: str | None = None,
+        priority: Priority | None = None,
         timeout_seconds: float | None = None,
     ) -> ScoreResult:
         """Return each patch's exact nearest distance within one version.
@@ -47,6 +49,7 @@ class ScoringCalls(BaseCalls):
         for. With `top_count`, only that many of the largest distances are computed; the other
         patches get NaN and -1. The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
+        Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
         """
         query = create_message(
             ScoreQuery, version=version, top_count=top_count, extractor_id=extractor_id
@@ -54,7 +57,8 @@ class ScoringCalls(BaseCalls):
         rows = convert_to_rows(patches, name="patches")
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
         scorer = self._get_scorer(part_type)
-        return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids)
+        priority = select_priority(priority, len(rows))
+        return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids, priority)
 
     async def prepare_scoring(self, part_type: str) -> None:
         """Start to connect to the replicas, so that the first part waits for no handshake.

@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-import time
 from dataclasses import dataclass
 
 from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, OverloadedError, UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.call_options import Priority
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
@@ -16,7 +16,6 @@ from refbank.vectors import VectorIds, Vectors
 
 # Background requests are as small as two parts, so that a live part never queues for long.
 REQUEST_PATCH_COUNT = 1600
-_OVERLOAD_DELAY_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -85,6 +84,7 @@ class RemoteBank:
         version: int | None = None,
         top_count: int | None = None,
         excluded_ids: VectorIds | None = None,
+        priority: Priority = "live",
     ) -> ScoreResult:
         return self.client.score_patches(
             self.part_type,
@@ -92,6 +92,7 @@ class RemoteBank:
             version=version,
             top_count=top_count,
             excluded_vector_ids=excluded_ids,
+            priority=priority,
             extractor_id=self.extractor_id,
             timeout_seconds=self.timeout_seconds,
         )
@@ -100,11 +101,6 @@ class RemoteBank:
         self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None
     ) -> ScoreResult:
         """Score in the background: under overload, yield to live parts until the timeout."""
-        deadline = time.monotonic() + self.timeout_seconds
-        while True:
-            try:
-                return self.score_live_patches(patches, version=version, excluded_ids=excluded_ids)
-            except OverloadedError:
-                if time.monotonic() + _OVERLOAD_DELAY_SECONDS > deadline:
-                    raise
-                time.sleep(_OVERLOAD_DELAY_SECONDS)
+        return self.score_live_patches(
+            patches, version=version, excluded_ids=excluded_ids, priority="background"
+        )

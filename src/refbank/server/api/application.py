@@ -6,6 +6,7 @@ import contextlib
 import logging
 import random
 import time
+from typing import cast
 
 from aiohttp import BasicAuth, web
 
@@ -17,30 +18,39 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.credentials import verify_token
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import Credential, ErrorResponse, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
+from refbank.server.api.body_memory import MemoryBudget, Reservation
+from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
-    MemoryBudget,
+    RESERVATION_KEY,
     check_body_size,
     create_json_response,
+    get_large_body,
     read_body,
+    send_response,
 )
 from refbank.server.api.restore import RestoreApi
 from refbank.server.api.review_responses import create_review_response
 from refbank.server.api.reviews import ReviewApi
-from refbank.server.api.routes import NODES, Endpoint, Handler
+from refbank.server.api.routes import NODES, PART_TYPE, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
+
+# For scores, and again for all other requests, so that uploads never hold up a part.
+_BODY_MEMORY_BYTES = 3 * MAX_CONTRIBUTION_BYTES
+_SCORE_WAIT_SECONDS, _UPLOAD_WAIT_SECONDS = 0.5, 30.0  # for that memory
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +64,10 @@ def _authenticate_request(node: Node, request: web.Request) -> Credential:
             token = BasicAuth.decode(header).password
     credential = verify_token(node.cluster_secret, token.strip())
     node.check_revocation(credential)
+    connection = cast(Connection, request.protocol)
+    connection.set_credential(credential)
+    if request.match_info.get("credential_id") == credential.credential_id:
+        connection.clear_credential()  # A credential that revokes itself still gets the response.
     return credential
 
 
@@ -81,7 +95,7 @@ async def _list_members_in_scope(
     return group
 
 
-def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBudget) -> Handler:
+def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         credential = request[CREDENTIAL_KEY] = _authenticate_request(node, request)
         if credential.role not in endpoint.roles:
@@ -89,25 +103,29 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
                 f"role={credential.role!r} may not call {endpoint.method} {endpoint.path}"
             )
         if endpoint.roles != NODES:
-            body_bytes = check_body_size(request, endpoint.max_body_bytes)
+            check_body_size(request, endpoint.max_body_bytes)
             node.check_readiness()
+            part_type = request.match_info.get("part_type")
+            request[RESERVATION_KEY] = Reservation(budget, credential.credential_id, part_type)
         if endpoint.scope != "any":
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
                 members = random.sample(members, len(members))
                 members = node.peers.list_writable(members) or node.peers.list_admitted(members)
-                async with forwarding_budget.reserve_bytes(body_bytes):
-                    body = await read_body(request, endpoint.max_body_bytes)
-                    return await forward_request(node, request, members, body)
+                body = await read_body(request, endpoint.max_body_bytes)
+                return await forward_request(node, request, members, body)
         # Internal handlers watch the disk themselves, and a scoring connection outlives a stall.
         if endpoint.roles == NODES or endpoint.path == SHARD_SCORES_PATH:
             return await endpoint.handler(request)
         return await node.disk.watch_request(endpoint.handler(request))
 
-    async def handle_request(request: web.Request) -> web.StreamResponse:
+    async def create_response(request: web.Request) -> web.StreamResponse:
         started_at = time.perf_counter()
         try:
             response = await dispatch_request(request)
+            if (reservation := request.get(RESERVATION_KEY)) is not None:
+                reservation.release_bytes()
+                await reservation.reserve_bytes(len(get_large_body(response) or b""))
         except ReviewError as error:  # The node has refused nothing, so its status is not counted.
             record_request(endpoint.path, error.code, time.perf_counter() - started_at)
             return create_review_response(error, is_upload=endpoint.method == "POST")
@@ -124,7 +142,23 @@ def _create_handler(node: Node, endpoint: Endpoint, forwarding_budget: MemoryBud
             record_request(endpoint.path, response.status, time.perf_counter() - started_at)
         return response
 
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        try:
+            response = _close_if_unauthenticated(request, await create_response(request))
+            return await send_response(request, response)
+        finally:
+            if (reservation := request.get(RESERVATION_KEY)) is not None:
+                reservation.release_bytes()
+
     return handle_request
+
+
+def _close_if_unauthenticated(
+    request: web.Request, response: web.StreamResponse
+) -> web.StreamResponse:
+    if not cast(Connection, request.protocol).has_credential:
+        response.force_close()
+    return response
 
 
 async def _defer_continue(_: web.Request) -> None:
@@ -148,21 +182,27 @@ def list_endpoints(node: Node) -> list[Endpoint]:
 
 
 def create_application(node: Node) -> web.Application:
-    async def get_health(_: web.Request) -> web.Response:
+    async def get_health(request: web.Request) -> web.StreamResponse:
+        with contextlib.suppress(RefbankError):
+            _authenticate_request(node, request)  # A client then keeps its connection.
+        response = create_json_response({"status": "ready"})
         if not node.is_ready or node.is_draining:
-            return _create_error_response(UnavailableError("the node is not ready"))
-        return create_json_response({"status": "ready"})
+            response = _create_error_response(UnavailableError("the node is not ready"))
+        return _close_if_unauthenticated(request, response)
 
-    async def refuse_unknown_path(request: web.Request) -> web.Response:
+    async def refuse_unknown_path(request: web.Request) -> web.StreamResponse:
         try:
             _authenticate_request(node, request)
             raise NotFoundError(f"no endpoint matches {request.method} {request.path!r:.200}")
         except RefbankError as error:
-            return _create_error_response(error)
+            return _close_if_unauthenticated(request, _create_error_response(error))
 
-    application, forwarding_budget = web.Application(), MemoryBudget(2**29, 10.0)
+    application = web.Application()
+    score_budget = MemoryBudget(_BODY_MEMORY_BYTES, _SCORE_WAIT_SECONDS)
+    other_budget = MemoryBudget(_BODY_MEMORY_BYTES, _UPLOAD_WAIT_SECONDS)
     for endpoint in list_endpoints(node):
-        handler = _create_handler(node, endpoint, forwarding_budget)
+        is_scoring = endpoint.path in (SHARD_SCORES_PATH, PART_TYPE + "/scores")
+        handler = _create_handler(node, endpoint, score_budget if is_scoring else other_budget)
         application.router.add_route(
             endpoint.method, endpoint.path, handler, expect_handler=_defer_continue
         )

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import asyncio
 import time
-from collections import defaultdict
 from typing import Annotated, Literal
 
 import msgspec
@@ -13,7 +11,6 @@ from msgspec import Meta
 
 from refbank.errors import (
     AuthenticationError,
-    InvalidInputError,
     NotFoundError,
     OverloadedError,
     ReviewError,
@@ -21,6 +18,7 @@ from refbank.errors import (
 from refbank.protocol.ledger import ContributionQuery, Receipt, Retraction
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
+    MAX_CONTRIBUTION_ROW_COUNT,
     MAX_SEQUENCE,
     MAX_WAIT_SECONDS,
     validate_name,
@@ -29,8 +27,8 @@ from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
-    MemoryBudget,
-    check_body_size,
+    RESERVATION_KEY,
+    convert_received_rows,
     create_json_response,
     parse_parameters,
     read_body,
@@ -51,7 +49,6 @@ from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.node import Node
 from refbank.server.scoring.service import check_extractor
-from refbank.vectors import convert_to_rows
 
 _MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
 
@@ -73,11 +70,6 @@ class ContributionApi:
     def __init__(self, node: Node) -> None:
         self._node, self._signer = node, ReceiptSigner(node.cluster_secret)
         self._resend_delays = ResendDelays()
-        self._budget = MemoryBudget(3 * _MAX_BODY_BYTES, 30.0)
-        # One part type's uploads leave a third of the node's budget to the others.
-        self._part_type_budgets: defaultdict[str, MemoryBudget] = defaultdict(
-            lambda: MemoryBudget(2 * _MAX_BODY_BYTES, 30.0)
-        )
 
     def list_endpoints(self) -> list[Endpoint]:
         collection = PART_TYPE + "/contributions"
@@ -112,24 +104,19 @@ class ContributionApi:
             raise AuthenticationError(f"role={credential.role!r} may not set skip_review=true")
         archive, ingest = await self._open_ledger(request)
         check_extractor(archive.part_type, query.extractor_id)
-        size = check_body_size(request, _MAX_BODY_BYTES)
-        async with (
-            self._part_type_budgets[archive.name].reserve_bytes(size),
-            self._budget.reserve_bytes(size),
-        ):
-            array = decode_array(await read_body(request, _MAX_BODY_BYTES))
-            if 4 * array.size > MAX_CONTRIBUTION_BYTES:
-                raise InvalidInputError(
-                    f"vectors has {4 * array.size} bytes as float32; the limit is "
-                    f"{MAX_CONTRIBUTION_BYTES} bytes"
-                )
-            vectors = await asyncio.to_thread(convert_to_rows, array, archive.part_type.dimension)
-            try:
-                return create_json_response(await ingest.submit_contribution(query, vectors))
-            except ReviewError:
-                upload_key = (credential.credential_id, archive.name, len(vectors))
-                self._resend_delays.record_refusal(upload_key, time.monotonic())
-                raise
+        vectors = await convert_received_rows(
+            decode_array(await read_body(request, _MAX_BODY_BYTES)),
+            archive.part_type.dimension,
+            request[RESERVATION_KEY],
+            name="vectors",
+            max_row_count=MAX_CONTRIBUTION_ROW_COUNT,
+        )
+        try:
+            return create_json_response(await ingest.submit_contribution(query, vectors))
+        except ReviewError:
+            upload_key = (credential.credential_id, archive.name, len(vectors))
+            self._resend_delays.record_refusal(upload_key, time.monotonic())
+            raise
 
     async def check_admission(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, Admission)

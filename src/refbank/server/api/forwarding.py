@@ -7,11 +7,13 @@ from collections.abc import Sequence
 from aiohttp import web
 
 from refbank.errors import UnavailableError
+from refbank.protocol.call_options import PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.node import Node
 
 FORWARDED_HEADER = "Refbank-Forwarded"
+_COPIED_HEADERS = ("Authorization", PRIORITY_HEADER, TIMEOUT_HEADER)
 _TIMEOUT_SECONDS = 600.0
 
 
@@ -19,6 +21,7 @@ async def forward_request(
     node: Node, request: web.Request, members: Sequence[Member], body: memoryview
 ) -> web.Response:
     """Return the answer of the first of `members` that is reachable."""
+    request_headers = {n: request.headers[n] for n in _COPIED_HEADERS if n in request.headers}
 
     async def send_request(member: Member) -> web.Response:
         async with node.transport.open_response(
@@ -27,7 +30,7 @@ async def forward_request(
             request.path,
             query=request.query,
             chunks=[body] if len(body) else None,
-            headers={"Authorization": request.headers["Authorization"], FORWARDED_HEADER: "1"},
+            headers=request_headers | {FORWARDED_HEADER: "1"},
             timeout_seconds=_TIMEOUT_SECONDS,
         ) as response:
             headers = {

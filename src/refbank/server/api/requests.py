@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+import functools
+from collections.abc import Mapping
 from typing import Any, TypeVar
 
 import msgspec
@@ -12,23 +12,21 @@ import numpy as np
 from aiohttp import web
 from numpy.typing import NDArray
 
-from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
-from refbank.protocol.limits import MAX_JSON_BYTES
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
-from refbank.server.concurrency import Signal
+from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
+from refbank.server.api.pacing import SlowTransferError, enforce_pace, write_paced
+from refbank.vectors import Vectors, convert_to_rows
 
 T = TypeVar("T")
 
 CREDENTIAL_KEY = web.RequestKey("credential", Credential)
+RESERVATION_KEY = web.RequestKey("reservation", Reservation)  # absent between nodes
 BINARY_TYPE = "application/octet-stream"
-_BODY_SECONDS = 30.0
-_MIN_BYTES_PER_SECOND = 200_000
-
-
-def compute_body_timeout(byte_count: int) -> float:
-    return _BODY_SECONDS + byte_count / _MIN_BYTES_PER_SECOND
+_MAX_INLINE_BYTES = 2**21  # converting a larger array would delay the event loop
 
 
 def check_body_size(request: web.Request, max_bytes: int) -> int:
@@ -40,22 +38,58 @@ def check_body_size(request: web.Request, max_bytes: int) -> int:
 
 
 async def read_body(request: web.Request, max_bytes: int) -> memoryview:
-    """Copy the body once, into an aligned buffer. An oversized one is refused unread."""
+    """Copy the body once, into an aligned buffer. An oversized one is refused unread.
+
+    The buffer's pages take memory only once they are written.
+    """
     buffer, size = np.empty(check_body_size(request, max_bytes), np.uint8).data, 0
     if not request.body_exists:  # aiohttp's chunk iterator over an absent body never ends.
         return buffer
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-    try:
-        async with asyncio.timeout(compute_body_timeout(len(buffer))):
-            async for chunk, _ in request.content.iter_chunks():
-                if size + len(chunk) > len(buffer):
-                    raise InvalidInputError(f"the body exceeds the limit of {max_bytes} bytes")
-                buffer[size : size + len(chunk)] = chunk
-                size += len(chunk)
-    except TimeoutError:
-        raise UnavailableError(f"the body arrived too slowly: {size} bytes so far") from None
+    reservation = request.get(RESERVATION_KEY)
+    async with enforce_pace() as pace:
+        pace.record_bytes(0)
+        async for chunk, _ in request.content.iter_chunks():
+            if size + len(chunk) > len(buffer):
+                raise InvalidInputError(f"the body exceeds the limit of {max_bytes} bytes")
+            if reservation is not None and not reservation.try_reserve_bytes(len(chunk)):
+                pace.suspend()
+                await reservation.reserve_bytes(len(chunk))
+            pace.record_bytes(len(chunk))
+            buffer[size : size + len(chunk)] = chunk
+            size += len(chunk)
     return buffer[:size]
+
+
+async def convert_received_rows(
+    array: NDArray[Any],
+    dimension: int,
+    reservation: Reservation,
+    *,
+    name: str,
+    max_row_count: int,
+    extra_bytes_per_row: int = 0,
+    allow_empty: bool = False,
+) -> Vectors:
+    """Like `convert_to_rows`, but first bound and reserve the memory that the rows will take."""
+    row_count = array.size // max(array.shape[-1], 1) if array.ndim > 1 else 1
+    row_bytes = 4 * array.size
+    if row_bytes > MAX_CONTRIBUTION_BYTES:
+        raise InvalidInputError(
+            f"{name} has {row_bytes} bytes as float32; the limit is {MAX_CONTRIBUTION_BYTES} bytes"
+        )
+    if row_count > max_row_count:
+        raise InvalidInputError(
+            f"{name} has {row_count} rows; the limit is {max_row_count}, so split the request"
+        )
+    is_view = array.dtype == np.float32 and array.flags.c_contiguous and array.flags.aligned
+    copy_bytes = 0 if is_view else row_bytes + (0 if array.flags.c_contiguous else array.nbytes)
+    await reservation.reserve_bytes(copy_bytes + extra_bytes_per_row * row_count)
+    convert = functools.partial(
+        convert_to_rows, array, dimension, name=name, allow_empty=allow_empty
+    )
+    return await asyncio.to_thread(convert) if row_bytes > _MAX_INLINE_BYTES else convert()
 
 
 async def read_message(
@@ -83,24 +117,22 @@ def create_array_response(array: NDArray[Any]) -> web.Response:
     return web.Response(body=b"".join(encode_array(array)), content_type=BINARY_TYPE)
 
 
-class MemoryBudget:
-    """Bounds the bytes of the request bodies that are in memory at one time."""
+async def send_response(request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
+    """Send a large body at the minimum rate or faster, so that its memory is soon free again."""
+    body = get_large_body(response)
+    if body is None:
+        return response
+    stream = web.StreamResponse(status=response.status, headers=response.headers)
+    stream.content_length = len(body)
+    try:
+        await stream.prepare(request)
+        await write_paced(stream.write, [body])
+    except (SlowTransferError, ConnectionError):
+        if request.transport is not None:
+            request.transport.abort()
+    return stream
 
-    def __init__(self, byte_count: int, wait_seconds: float) -> None:
-        self._free_bytes, self._wait_seconds = byte_count, wait_seconds
-        self._released = Signal()
 
-    @asynccontextmanager
-    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
-        if byte_count > self._free_bytes:
-            await self._released.wait_until(
-                lambda: byte_count <= self._free_bytes, self._wait_seconds
-            )
-            if byte_count > self._free_bytes:
-                raise OverloadedError("too many requests are in progress on this node")
-        self._free_bytes -= byte_count
-        try:
-            yield
-        finally:
-            self._free_bytes += byte_count
-            self._released.notify()
+def get_large_body(response: web.StreamResponse) -> bytes | None:
+    body = response.body if isinstance(response, web.Response) else None
+    return body if isinstance(body, bytes) and len(body) > UNCOUNTED_BYTES else None

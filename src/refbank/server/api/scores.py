@@ -9,23 +9,24 @@ import numpy as np
 from aiohttp import web
 
 from refbank.errors import OverloadedError, UnavailableError
+from refbank.protocol.call_options import Extension
 from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
 from refbank.protocol.scores import ScoreQuery, convert_excluded_ids
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
     BINARY_TYPE,
-    MemoryBudget,
-    check_body_size,
+    CREDENTIAL_KEY,
+    RESERVATION_KEY,
     create_json_response,
     parse_parameters,
     read_body,
 )
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
+from refbank.server.api.score_requests import convert_patches, create_options, enforce_deadline
 from refbank.server.cluster.peers import rank_members
 from refbank.server.node import Node
 from refbank.server.scoring.service import check_query
-from refbank.vectors import convert_to_rows
 
 
 class PublicQuery(ScoreQuery, frozen=True, kw_only=True):
@@ -36,7 +37,6 @@ class PublicQuery(ScoreQuery, frozen=True, kw_only=True):
 class ScoreApi:
     def __init__(self, node: Node) -> None:
         self._node, self._scoring = node, node.scoring
-        self._budget = MemoryBudget(4 * MAX_SCORE_BYTES, 0.1)
 
     def list_endpoints(self) -> list[Endpoint]:
         limit = MAX_SCORE_BYTES
@@ -55,17 +55,20 @@ class ScoreApi:
         query = ScoreQuery(**parameters)
         part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
         check_query(part_type, query)
-        async with self._budget.reserve_bytes(check_body_size(request, MAX_SCORE_BYTES)):
-            body = await read_body(request, MAX_SCORE_BYTES)
-            array_end = max(len(body) - suffix_bytes, 0)
-            array = decode_array(memoryview(body)[:array_end])
-            patches = convert_to_rows(array, part_type.dimension, name="patches")
-            suffix = np.frombuffer(body[array_end:], "<i8") if suffix_bytes else None
-            if suffix is not None and len(suffix) == 2 * len(patches):
-                suffix = suffix.reshape(-1, 2)
-            excluded_ids = convert_excluded_ids(suffix, len(patches))
+        extension = Extension.decode_headers(request.headers)
+        body = await read_body(request, MAX_SCORE_BYTES)
+        array_end = max(len(body) - suffix_bytes, 0)
+        array = decode_array(body[:array_end])
+        patches = await convert_patches(array, part_type.dimension, request[RESERVATION_KEY])
+        suffix = np.frombuffer(body[array_end:], "<i8") if suffix_bytes else None
+        if suffix is not None and len(suffix) == 2 * len(patches):
+            suffix = suffix.reshape(-1, 2)
+        excluded_ids = convert_excluded_ids(suffix, len(patches))
+        options = create_options(extension, request[CREDENTIAL_KEY], len(patches))
+        arguments = (part_type, query, patches, excluded_ids, options)
+        async with enforce_deadline(options):
             try:
-                result = await self._scoring.score_bank(part_type, query, patches, excluded_ids)
+                result = await self._scoring.score_bank(*arguments)
             except UnavailableError as error:
                 if query.version is None or isinstance(error, OverloadedError):
                     raise
@@ -80,9 +83,7 @@ class ScoreApi:
                 )
                 if not is_own:
                     return await forward_request(self._node, request, members, body)
-                result = await self._scoring.score_old_version(
-                    part_type, query, patches, excluded_ids
-                )
+                result = await self._scoring.score_old_version(*arguments)
         result = result.finalize(query.top_count)
         if not is_json:
             headers = result.encode_headers()

@@ -14,32 +14,50 @@ import numpy as np
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
-from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
-from refbank.protocol.limits import MAX_SCORE_BYTES
+from refbank.formats import DECODE_ERRORS
+from refbank.protocol.call_options import CallOptions, Extension
+from refbank.protocol.frames import (
+    EXTENSION_SEPARATOR,
+    EXTENSIONS_HEADER,
+    UPGRADE_PROTOCOL,
+    Frame,
+    FrameStream,
+    encode_frame,
+)
 from refbank.protocol.messages import Credential, ErrorResponse
 from refbank.protocol.scores import SHARD_SCORES_PATH, ShardReply, ShardRequest
-from refbank.server.api.requests import CREDENTIAL_KEY, compute_body_timeout
+from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
+from refbank.server.api.pacing import SlowTransferError, enforce_pace, write_paced
+from refbank.server.api.requests import CREDENTIAL_KEY, RESERVATION_KEY
 from refbank.server.api.routes import EVERYONE, Endpoint
+from refbank.server.api.score_requests import convert_patches, create_options, enforce_deadline
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
+from refbank.server.scoring.scheduling import Flow
 from refbank.server.scoring.service import check_query
-from refbank.vectors import convert_to_rows
 
-# A gateway widens the narrowest input to float32 and adds an upper bound for each patch.
-_MAX_BODY_BYTES = 4 * MAX_SCORE_BYTES
-_MEMORY_BYTES = 2 * _MAX_BODY_BYTES
 _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
+_EXTENSION_DECODER = msgspec.json.Decoder(Extension)
 _UPGRADE_RESPONSE = (
     "HTTP/1.1 101 Switching Protocols\r\n"
-    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n\r\n"
+    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n{EXTENSIONS_HEADER}: 1\r\n\r\n"
 ).encode()
+
+
+def _decode_header(frame: Frame) -> tuple[ShardRequest | None, Extension]:
+    """Return None for a probe."""
+    header, _, extension = bytes(frame.header).partition(EXTENSION_SEPARATOR)
+    try:
+        request = _REQUEST_DECODER.decode(header) if header or frame.body else None
+        return request, _EXTENSION_DECODER.decode(extension) if extension else Extension()
+    except DECODE_ERRORS as error:
+        raise InvalidInputError(f"invalid frame header: {error}") from error
 
 
 class ShardScoreApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._scoring = node, node.scoring
-        self._free_bytes = _MEMORY_BYTES
-        self._request_count = 0  # with a body
+        self.node = node
+        self.request_count = 0  # that are being received or searched
 
     def list_endpoints(self) -> list[Endpoint]:
         return [Endpoint("GET", SHARD_SCORES_PATH, self.score_shards, EVERYONE)]
@@ -49,64 +67,128 @@ class ShardScoreApi:
             raise InvalidInputError(f"expected the header 'Upgrade: {UPGRADE_PROTOCOL}'")
         request.transport.write(_UPGRADE_RESPONSE)
         stream = FrameStream(request.transport)
+        session = _Session(self, stream, request[CREDENTIAL_KEY], request[RESERVATION_KEY])
         try:
-            with contextlib.suppress(ConnectionError):
+            with contextlib.suppress(ConnectionError, SlowTransferError):
                 while True:
-                    await self._answer_next_frame(stream, request[CREDENTIAL_KEY])
+                    await session.answer_next_frame()
         finally:
             stream.transport.abort()
         raise asyncio.CancelledError  # aiohttp must not write a response.
 
-    async def _answer_next_frame(self, stream: FrameStream, credential: Credential) -> None:
-        reserved_bytes, timer = 0, None
 
-        def accept_body(size: int) -> bool:
-            nonlocal reserved_bytes, timer
-            # A caller that leaves replies unread, or ignores the limit, is disconnected.
-            if stream.transport.get_write_buffer_size() or size > _MAX_BODY_BYTES:
-                stream.transport.abort()
-                return False
-            if size > self._free_bytes or (size and self._scoring.executor.is_full):
-                return False
-            reserved_bytes, self._free_bytes = size, self._free_bytes - size
-            self._request_count += size > 0
-            loop = asyncio.get_running_loop()
-            timer = loop.call_later(compute_body_timeout(size), stream.transport.abort)
-            return True
+class _Session:
+    """One upgraded connection."""
 
+    def __init__(
+        self,
+        api: ShardScoreApi,
+        stream: FrameStream,
+        credential: Credential,
+        reservation: Reservation,
+    ) -> None:
+        self._api, self._node, self._scoring = api, api.node, api.node.scoring
+        self._stream, self._credential, self._reservation = stream, credential, reservation
+        self._is_counted = False
+        self._last_part_type = ""  # for probes that name none
+
+    async def answer_next_frame(self) -> None:
         try:
-            frame = await stream.read_frame(accept_body)
-            started_at, status = time.perf_counter(), 200
-            if timer is not None:
-                timer.cancel()
-            if frame is not None and not (frame.header or frame.body):
-                backlog = await self._scoring.executor.measure_backlog(self._request_count)
-                stream.write_frame(msgspec.json.encode(backlog))
-                return
-            try:
-                reply, body = await self._score_frame(frame, credential)
-                stream.write_frame(msgspec.json.encode(reply), body)
-            except RefbankError as error:
-                status = error.http_status
-                refusal = ErrorResponse(code=error.code, message=str(error))
-                stream.write_frame(msgspec.json.encode(ShardReply(error=refusal)))
+            await self._send_reply(*await self._create_reply())
         finally:
-            self._free_bytes += reserved_bytes
-            self._request_count -= reserved_bytes > 0
-        record_request(SHARD_SCORES_PATH, status, time.perf_counter() - started_at)
+            self._reservation.release_bytes()
+            self._reservation.transfer_bytes(self._credential.credential_id)
+            self._api.request_count -= self._is_counted
+            self._is_counted = False
+
+    async def _receive_frame(self) -> Frame:
+        unreserved_bytes, refusal = 0, None
+
+        def may_continue(byte_count: int) -> bool:
+            nonlocal unreserved_bytes
+            self._api.request_count += not self._is_counted
+            self._is_counted = True
+            pace.record_bytes(byte_count)
+            if refusal is None and not self._reservation.try_reserve_bytes(byte_count):
+                unreserved_bytes = byte_count
+            return unreserved_bytes == 0
+
+        async with enforce_pace() as pace:
+            while (frame := await self._stream.read_frame(may_continue)) is None:
+                pace.suspend()
+                try:
+                    await self._reservation.reserve_bytes(unreserved_bytes)
+                except OverloadedError as error:
+                    refusal = error
+                    self._stream.discard_frame()
+                    self._reservation.release_bytes()
+                unreserved_bytes = 0
+                pace.record_bytes(0)
+        if self._stream.transport.get_write_buffer_size():
+            raise ConnectionAbortedError("the caller sent a request before it read the last reply")
+        if refusal is not None:
+            raise refusal
+        await self._reservation.reserve_bytes(unreserved_bytes)  # of the last piece
+        return frame
+
+    async def _send_reply(self, reply: msgspec.Struct, body: list[bytes]) -> None:
+        header = msgspec.json.encode(reply)
+        if sum(map(len, body)) <= UNCOUNTED_BYTES:
+            self._stream.write_frame(header, body)
+        else:
+            await write_paced(self._stream.write_chunk, encode_frame(header, body))
+
+    async def _create_reply(self) -> tuple[msgspec.Struct, list[bytes]]:
+        started_at = None
+        try:
+            frame = await self._receive_frame()
+            started_at = time.perf_counter()
+            request, extension = _decode_header(frame)
+            patch_count = 0 if request is None else request.patch_count
+            options = create_options(extension, self._credential, patch_count)
+            assert options.caller is not None
+            if request is None:
+                part_type = extension.part_type or self._last_part_type
+                known_name = part_type if part_type in self._node.catalog.part_types else ""
+                flow = Flow(options.caller.credential_id, options.priority, known_name)
+                other_count = self._api.request_count - 1
+                return await self._scoring.executor.measure_backlog(flow, other_count), []
+            self._last_part_type = request.part_type
+            self._reservation.transfer_bytes(options.caller.credential_id)
+            reply, status = await self._score_until_cancelled(frame, request, options), 200
+        except SlowTransferError:
+            raise
+        except RefbankError as error:
+            refusal = ErrorResponse(code=error.code, message=str(error))
+            reply, status = (ShardReply(error=refusal), []), error.http_status
+        # A hedged request whose twin has answered is not a failure of this node.
+        if not self._stream.is_cancelled:
+            seconds = 0.0 if started_at is None else time.perf_counter() - started_at
+            record_request(SHARD_SCORES_PATH, status, seconds)
+        return reply
+
+    async def _score_until_cancelled(
+        self, frame: Frame, request: ShardRequest, options: CallOptions
+    ) -> tuple[ShardReply, list[bytes]]:
+        def cancel_request() -> None:
+            if not timeout.expired():
+                timeout.reschedule(0)
+
+        async with enforce_deadline(options) as timeout:
+            if self._stream.is_cancelled:
+                raise TimeoutError
+            self._stream.on_cancellation = cancel_request
+            try:
+                return await self._score_frame(frame, request, options)
+            finally:
+                self._stream.on_cancellation = None
 
     async def _score_frame(
-        self, frame: Frame | None, credential: Credential
+        self, frame: Frame, request: ShardRequest, options: CallOptions
     ) -> tuple[ShardReply, list[bytes]]:
         started_at = time.perf_counter()
-        self._node.check_revocation(credential)
+        self._node.check_revocation(self._credential)
         self._node.check_readiness()
-        if frame is None:
-            raise OverloadedError("this node's scoring queue is full")
-        try:
-            request = _REQUEST_DECODER.decode(frame.header)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InvalidInputError(f"invalid frame header: {error}") from error
         part_type = await self._node.coordinator.find_part_type(request.part_type)
         check_query(part_type, request.query)
         count, dimension = request.patch_count, part_type.dimension
@@ -130,11 +212,12 @@ class ShardScoreApi:
             part_type,
             sorted(set(request.shards)),
             request.query,
-            convert_to_rows(patches, name="patches", allow_empty=True),
+            await convert_patches(patches, dimension, self._reservation, allow_empty=True),
             bounds,
             np.ndarray((count, ids_per_patch), "<i8", frame.body, bounds_end)
             if ids_per_patch
             else None,
+            options,
         )
         reply = ShardReply(
             version=result.version,

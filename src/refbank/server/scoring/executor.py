@@ -1,4 +1,4 @@
-"""The bounded queue of exact searches."""
+"""Admits, splits and runs exact searches."""
 
 from __future__ import annotations
 
@@ -11,8 +11,9 @@ from collections.abc import Sequence
 from refbank.errors import OverloadedError
 from refbank.protocol.scores import ProbeReply
 from refbank.search import ExactIndex, search_indexes
-from refbank.server.scoring.congestion import CongestionMonitor
-from refbank.server.scoring.search_pool import SearchPool
+from refbank.server.scoring.costs import CostEstimates
+from refbank.server.scoring.scheduling import Flow, Forecast
+from refbank.server.scoring.search_pool import PooledSearch, SearchPool
 from refbank.vectors import Distances, VectorIds, Vectors
 
 # A probe reports a full queue early, so that a part is seldom refused after it has been sent.
@@ -20,8 +21,8 @@ _PROBE_MARGIN_SECONDS = 0.05
 _LOOP_ITERATIONS_PER_REQUEST = 8
 _MAX_UNSPLIT_SECONDS = 0.03
 _SLICE_SECONDS = 0.04  # the shortest of more than two slices
-_MAX_SAMPLE_RATIO = 3.0  # to the estimate; a slower search was probably stalled
-_INITIAL_SECONDS_PER_PATCH = 2e-5
+# A caller that resends at once would otherwise keep the event loop busy with receiving its parts.
+_REFUSAL_DELAY_SECONDS = 0.1
 _UTILIZATION_WINDOW_SECONDS = 1.0
 
 
@@ -30,10 +31,8 @@ class ScoringExecutor:
 
     def __init__(self, thread_count: int) -> None:
         self.thread_count = thread_count
-        self._pool, self._congestion = SearchPool(thread_count), CongestionMonitor()
-        self._search_count = self._slice_count = 0  # running and queued
-        self._pending_seconds = 0.0
-        self._seconds_per_patch: dict[object, float] = {}
+        self._pool, self._costs = SearchPool(thread_count), CostEstimates()
+        self._last_estimates: dict[Flow, float] = {}  # a probe does not describe its search
         self._utilization, self._utilization_at = 0.0, time.monotonic()
 
     def get_utilization(self) -> float:
@@ -41,84 +40,81 @@ class ScoringExecutor:
         age_seconds = time.monotonic() - self._utilization_at
         return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
 
-    def _get_backlog_seconds(self) -> float:
-        return self._pending_seconds / self.thread_count if self._slice_count else 0.0
+    async def measure_backlog(self, flow: Flow, request_count: int) -> ProbeReply:
+        """Return what the next search of `flow` would meet.
 
-    def _exceeds_limit(self, backlog_seconds: float, margin_seconds: float = 0.0) -> bool:
-        now = time.monotonic()
-        self._congestion.record_backlog(backlog_seconds, now)
-        return backlog_seconds + margin_seconds > self._congestion.get_backlog_limit(now)
-
-    @property
-    def is_full(self) -> bool:
-        is_saturated = self._search_count >= 2 * self.thread_count
-        return is_saturated and self._exceeds_limit(self._get_backlog_seconds())
-
-    async def measure_backlog(self, request_count: int) -> ProbeReply:
-        """`request_count` requests are being received or searched.
-
-        With fast searches the event loop saturates first, and parts wait for it in the sockets.
+        `request_count` requests are being received or searched. With fast searches the event loop
+        saturates first, and parts wait for it in the sockets.
         """
         started_at = time.perf_counter()
         await asyncio.sleep(0)
         loop_seconds = (time.perf_counter() - started_at) * _LOOP_ITERATIONS_PER_REQUEST
-        is_saturated = max(request_count, self._search_count) >= 2 * self.thread_count
-        seconds = self._get_backlog_seconds() + loop_seconds * is_saturated
-        is_full = is_saturated and self._exceeds_limit(seconds, _PROBE_MARGIN_SECONDS)
-        return ProbeReply(backlog_seconds=seconds, is_full=is_full)
+        forecast = self._pool.create_forecast(flow, self._last_estimates.get(flow, 0.0))
+        if forecast.is_saturated or request_count >= 2 * self.thread_count:
+            seconds = forecast.backlog_seconds + loop_seconds
+            forecast = forecast._replace(backlog_seconds=seconds, is_saturated=True)
+        is_full = forecast.is_full(time.monotonic(), _PROBE_MARGIN_SECONDS)
+        return ProbeReply(backlog_seconds=forecast.backlog_seconds, is_full=is_full)
 
-    def _count_slices(self, estimated_seconds: float, top_count: int | None) -> int:
+    def _count_slices(self, search: PooledSearch, forecast: Forecast, top_count: int | None) -> int:
         """Each slice adds CPU time, so a search that must queue gets at most two.
 
         The verdict mode would queue again for each of its phases.
         """
-        is_overloaded = self._congestion.is_overloaded(time.monotonic())
-        if is_overloaded or estimated_seconds <= _MAX_UNSPLIT_SECONDS:
+        is_overloaded = forecast.congestion.is_overloaded(time.monotonic())
+        if is_overloaded or search.estimated_seconds <= _MAX_UNSPLIT_SECONDS:
             return 1
-        idle_count = self.thread_count - self._slice_count
-        limit = min(max(idle_count, 2 if top_count is None else 1), self.thread_count)
-        return min(max(int(estimated_seconds / _SLICE_SECONDS), 2), limit)
+        min_count = 2 if top_count is None and search.is_short_and_live else 1
+        limit = min(max(forecast.idle_thread_count, min_count), self.thread_count)
+        return min(max(int(search.estimated_seconds / _SLICE_SECONDS), 2), limit)
 
     async def search_patches(
         self,
-        part_type: str,
+        flow: Flow,
         indexes: Sequence[ExactIndex],
         patches: Vectors,
         upper_bounds: Distances | None,
         top_count: int | None,
         excluded_ids: VectorIds | None = None,
     ) -> tuple[Distances, VectorIds, float]:
-        """Return the distances, the vector IDs and the thread-seconds that the search took."""
-        if self.is_full:
-            raise OverloadedError("this node's scoring queue is full")
-        workload = (part_type, top_count is None, upper_bounds is None, len(patches).bit_length())
-        seconds_per_patch = self._seconds_per_patch.get(workload, _INITIAL_SECONDS_PER_PATCH)
-        estimated_seconds = seconds_per_patch * len(patches)
-        slice_count = self._count_slices(estimated_seconds, top_count)
-        search = functools.partial(
+        """Return the distances, the vector IDs and the thread-seconds that the search took.
+
+        Cancelling the call stops the search.
+        """
+        count, credential_id = len(patches), flow.credential_id
+        workload = (flow.part_type, top_count is None, upper_bounds is None, count.bit_length())
+        estimated_seconds = count * self._costs.get_seconds_per_patch(workload, credential_id)
+        self._last_estimates[flow] = estimated_seconds
+        forecast = self._pool.create_forecast(flow, estimated_seconds)
+        if forecast.is_full(time.monotonic()):
+            if not forecast.is_delayed:
+                raise OverloadedError("this node's scoring queue is full")
+            await asyncio.sleep(_REFUSAL_DELAY_SECONDS)
+            raise OverloadedError(
+                f"this node's scoring queue is full for credential_id={credential_id!r} at "
+                f"priority={flow.priority!r}; send fewer requests at a time"
+            )
+        search = PooledSearch(flow, estimated_seconds)
+        function = functools.partial(
             search_indexes,
             indexes,
             patches,
             upper_bounds=upper_bounds,
             excluded_row_ids=excluded_ids,
             top_count=top_count,
-            thread_count=slice_count,
+            thread_count=self._count_slices(search, forecast, top_count),
+            cancellation=search.cancellation,
         )
-        self._search_count += 1
-        self._slice_count += slice_count
-        self._pending_seconds += estimated_seconds
+        is_complete = False
         try:
-            result, seconds = await self._pool.run_search(search, is_split=slice_count > 1)
+            distances, vector_ids = await self._pool.run_search(search, forecast, function)
+            is_complete = True
         finally:
-            self._search_count -= 1
-            self._slice_count -= slice_count
-            self._pending_seconds -= estimated_seconds
-        sample = seconds / max(len(patches), 1)
-        if (estimate := self._seconds_per_patch.get(workload)) is not None:
-            # The first search of a bank can be far slower than the rest, from page faults.
-            estimate = min(estimate, _MAX_SAMPLE_RATIO * sample)
-            sample = estimate + 0.2 * (min(sample, _MAX_SAMPLE_RATIO * estimate) - estimate)
-        self._seconds_per_patch[workload] = sample
-        share = seconds / (self.thread_count * _UTILIZATION_WINDOW_SECONDS)
-        self._utilization, self._utilization_at = self.get_utilization() + share, time.monotonic()
-        return *result, seconds
+            seconds = search.used_seconds
+            # The time of a cancelled search is a lower bound.
+            if count and seconds > (0.0 if is_complete else estimated_seconds):
+                self._costs.record_sample(workload, credential_id, seconds / count)
+            share = seconds / (self.thread_count * _UTILIZATION_WINDOW_SECONDS)
+            self._utilization = self.get_utilization() + share
+            self._utilization_at = time.monotonic()
+        return distances, vector_ids, seconds

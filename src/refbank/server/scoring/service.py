@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from refbank.client.failover import NodeHealth
 from refbank.client.fan_out import FanOut
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
@@ -18,6 +19,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
+from refbank.server.scoring.scheduling import Flow
 from refbank.server.scoring.statistics import ScoringStatistics
 from refbank.vectors import Distances, VectorIds, Vectors
 
@@ -99,8 +101,10 @@ class ScoringService:
         patches: Vectors,
         upper_bounds: Distances | None,
         excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         """Search all of `shards` of one version on this node, or refuse."""
+        assert options.caller is not None
         started_at, name = time.perf_counter(), part_type.name
         replica = self._host.replicas.get(name)
         selected = replica.select_version(query, shards) if replica else None
@@ -116,12 +120,15 @@ class ScoringService:
             raise NotFoundError(
                 f"version={manifest.version} of part_type={name!r} is an empty bank"
             )
+        flow = Flow(options.caller.credential_id, options.priority, name)
         distances, vector_ids, thread_seconds = await self.executor.search_patches(
-            name, indexes, patches, upper_bounds, query.top_count, excluded_ids
+            flow, indexes, patches, upper_bounds, query.top_count, excluded_ids
         )
         part_count = len(patches) / PATCHES_PER_PART if upper_bounds is None else 0.0
         latency_seconds = time.perf_counter() - started_at
-        self.statistics.record_request(name, part_count, thread_seconds, latency_seconds)
+        self.statistics.record_request(
+            name, options.caller, options.priority, part_count, thread_seconds, latency_seconds
+        )
         return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
 
     async def score_bank(
@@ -130,12 +137,13 @@ class ScoringService:
         query: ScoreQuery,
         patches: Vectors,
         excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         """Search every shard: here if all are loaded, otherwise on the replicas."""
         name = part_type.name
         with contextlib.suppress(NotLoadedError):
             return await self.score_shards(
-                part_type, range(part_type.shard_count), query, patches, None, excluded_ids
+                part_type, range(part_type.shard_count), query, patches, None, excluded_ids, options
             )
         await self.find_route(name)
         if name not in self._fan_outs:
@@ -144,7 +152,9 @@ class ScoringService:
             self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
         try:
             async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):
-                return await self._fan_outs[name].score_patches(patches, query, excluded_ids)
+                return await self._fan_outs[name].score_patches(
+                    patches, query, excluded_ids, options
+                )
         except TimeoutError:
             raise UnavailableError(f"no replica of part_type={name!r} answered") from None
 
@@ -154,6 +164,7 @@ class ScoringService:
         query: ScoreQuery,
         patches: Vectors,
         excluded_ids: VectorIds | None,
+        options: CallOptions,
     ) -> ScoreResult:
         """Load the whole of `query.version` from this storage node's disk, and search it."""
         replica = await self._host.open_replica(part_type.name)
@@ -162,5 +173,5 @@ class ScoringService:
             [replica.request_old_version(manifest)], timeout=_OLD_VERSION_WAIT_SECONDS
         )
         return await self.score_shards(
-            part_type, range(part_type.shard_count), query, patches, None, excluded_ids
+            part_type, range(part_type.shard_count), query, patches, None, excluded_ids, options
         )

@@ -1,0 +1,261 @@
+"""Decides which searches are admitted and which run. No I/O; the time is an argument.
+
+A search gets a virtual start time: its arrival, plus a delay that grows with the load that its
+credential already puts on the node. Threads go to the earliest virtual start, and a search that is
+much earlier than a running one pauses it. So stations with an ordinary load are served in order of
+arrival, and a heavy credential gets the time that they leave. Every delay is finite, so nothing
+starves. See journal/fair-scheduling.md.
+"""
+
+from __future__ import annotations
+
+import bisect
+import heapq
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Generic, NamedTuple, TypeVar
+
+from refbank.protocol.call_options import Priority
+from refbank.server.scoring.congestion import CongestionMonitor
+
+# A load is in thread-seconds: pending searches, plus finished ones, which decay.
+_USAGE_DECAY_SECONDS = 2.0
+_ORDINARY_LOAD_SECONDS = 0.25  # 2 parts a second of 50 ms each, and one more pending
+_ORDINARY_SEARCH_COUNT = 8  # of one flow at a time: the cameras of a line trigger together
+# Each doubling of the excess load, in this unit, delays a search by 1 s. A search that has run for
+# this long also falls behind, by 1 s for each further unit.
+_LOAD_UNIT_SECONDS = 0.1
+_BACKGROUND_DELAY_SECONDS = 4.0  # like a live flow that occupies one thread
+_PREEMPTION_SECONDS = 0.25  # searches that are closer than this do not pause each other
+_ACTIVITY_SECONDS = 2.0  # a thread is kept free for this long after a short live search
+_MAX_STEP_SECONDS = 0.1  # a longer time between two updates is a stall of the node, and is free
+
+
+class Flow(NamedTuple):
+    """The searches that share one queue, in order of arrival."""
+
+    credential_id: str
+    priority: Priority
+    part_type: str
+
+
+@dataclass(eq=False)
+class Search:
+    """A search is one or more slices, each of which needs a thread."""
+
+    flow: Flow
+    estimated_seconds: float  # in total; raised when the search overruns it
+    queued_count: int = 1  # slices that have no thread yet
+    started_count: int = 0  # slices that have a thread, and are running or paused
+    is_paused: bool = False
+    used_seconds: float = 0.0
+    virtual_start: float = 0.0
+
+    @property
+    def rank(self) -> float:
+        """The search with the lowest rank is the most urgent."""
+        return self.virtual_start + max(self.used_seconds / _LOAD_UNIT_SECONDS - 1, 0.0)
+
+    @property
+    def is_short_and_live(self) -> bool:
+        return self.flow.priority == "live" and self.estimated_seconds <= _ORDINARY_LOAD_SECONDS
+
+    @property
+    def blocking_seconds(self) -> float:
+        """How long it can delay another flow's search, before it falls behind that one."""
+        return min(self.estimated_seconds, _ORDINARY_LOAD_SECONDS)
+
+
+S = TypeVar("S", bound=Search)
+
+
+@dataclass
+class _Load:
+    pending_seconds: float = 0.0
+    search_count: int = 0
+    used_seconds: float = 0.0
+    used_at: float = -math.inf
+    last_virtual_start: float = -math.inf  # of its pending searches
+
+    def get_used_seconds(self, now: float) -> float:
+        return self.used_seconds * math.exp((self.used_at - now) / _USAGE_DECAY_SECONDS)
+
+
+class Forecast(NamedTuple):
+    """What a new search would meet, counting only the searches that are ahead of it."""
+
+    virtual_start: float
+    backlog_seconds: float  # for each thread
+    is_saturated: bool  # enough searches are ahead to refuse it if the backlog is too long
+    idle_thread_count: int
+    congestion: CongestionMonitor
+    is_delayed: bool  # by its credential's load or by its priority
+
+    def is_full(self, now: float, extra_seconds: float = 0.0) -> bool:
+        self.congestion.record_backlog(self.backlog_seconds, now)
+        limit_seconds = self.congestion.get_backlog_limit(now)
+        return self.is_saturated and self.backlog_seconds + extra_seconds > limit_seconds
+
+
+def compute_delay(load_seconds: float, ordinary_seconds: float) -> float:
+    return math.log2(1 + max(load_seconds - ordinary_seconds, 0.0) / _LOAD_UNIT_SECONDS)
+
+
+def assign_threads(
+    started: Sequence[S], waiting: Iterable[S], thread_count: int, *, reserves_thread: bool
+) -> dict[S, int]:
+    """Return how many slices of each search may run. Started searches that are omitted must pause.
+
+    `waiting` is in order of rank. With `reserves_thread`, long and background searches leave one
+    thread to the event loop and to the next live part.
+    """
+    claims = [
+        (s.rank - (0.0 if s.is_paused else _PREEMPTION_SECONDS), False, s)
+        for s in started
+        if s.started_count
+    ]
+    claims += [(s.rank, True, s) for s in started if s.queued_count]
+    claims.sort(key=lambda claim: claim[:2])
+    new_claims = ((s.rank, True, s) for s in waiting)
+    free_count, shared_count = thread_count, max(thread_count - reserves_thread, 1)
+    assigned: dict[S, int] = {}
+    for _, is_queued, search in heapq.merge(claims, new_claims, key=lambda claim: claim[0]):
+        limit = free_count if search.is_short_and_live else min(free_count, shared_count)
+        if is_queued:
+            is_paused = search.started_count and search not in assigned
+            count = 0 if is_paused else min(search.queued_count, limit)
+        else:
+            # Its slices pause together, so one that started on every thread needs them all.
+            fits = (
+                search.started_count <= limit or search.started_count == free_count == thread_count
+            )
+            count = search.started_count if fits else 0
+        if count > 0:
+            assigned[search] = assigned.get(search, 0) + count
+            free_count -= count
+            shared_count -= 0 if search.is_short_and_live else count
+            if free_count == 0:
+                break
+    return assigned
+
+
+@dataclass
+class SearchQueue(Generic[S]):
+    """The admitted searches of one node, and the load of each credential and flow."""
+
+    thread_count: int
+    started: list[S] = field(default_factory=list)
+    waiting: list[S] = field(default_factory=list)  # in order of rank
+
+    def __post_init__(self) -> None:
+        self._loads: defaultdict[tuple[str, ...], _Load] = defaultdict(_Load)
+        # Congestion that a heavy or background flow causes must not shorten the others' queue.
+        self._congestions: defaultdict[tuple[Priority, bool], CongestionMonitor] = defaultdict(
+            CongestionMonitor
+        )
+        self._waiting_seconds = 0.0  # the sum of their `blocking_seconds`
+        self._updated_at = self._reserved_until = -math.inf
+
+    def _list_loads(self, flow: Flow) -> tuple[_Load, _Load]:
+        """Return the load of the flow's credential at that priority, and the flow's own."""
+        return self._loads[flow[:2]], self._loads[flow]
+
+    def _count_shared_threads(self, now: float) -> int:
+        return max(self.thread_count - (now < self._reserved_until), 1)
+
+    def create_forecast(self, flow: Flow, estimated_seconds: float, now: float) -> Forecast:
+        account, own = self._list_loads(flow)
+        account_seconds = account.get_used_seconds(now) + account.pending_seconds
+        delay_seconds = compute_delay(account_seconds + estimated_seconds, _ORDINARY_LOAD_SECONDS)
+        # The flow's own queue separates the part types of stations that share a credential.
+        burst_seconds = max(_ORDINARY_SEARCH_COUNT, 2 * self.thread_count) * estimated_seconds
+        delay_seconds += compute_delay(
+            own.pending_seconds + estimated_seconds, min(burst_seconds, _ORDINARY_LOAD_SECONDS)
+        )
+        if flow.priority == "background":
+            delay_seconds += _BACKGROUND_DELAY_SECONDS
+        start = max(now + delay_seconds, own.last_virtual_start)
+
+        index = bisect.bisect_right(self.waiting, start, key=lambda s: s.virtual_start)
+        started = [s for s in self.started if s.rank <= start + _PREEMPTION_SECONDS]
+        seconds = sum(s.blocking_seconds for s in started)
+        if index:
+            seconds += self._waiting_seconds - sum(s.blocking_seconds for s in self.waiting[index:])
+        slice_count = index + sum(s.started_count + s.queued_count for s in started)
+        is_saturated = max(index + len(started), own.search_count) >= 2 * self.thread_count
+        # Long searches need no queue to keep the threads busy.
+        is_long = own.pending_seconds > own.search_count * _ORDINARY_LOAD_SECONDS
+        is_saturated |= is_long and own.search_count >= self.thread_count
+        is_short = estimated_seconds <= _ORDINARY_LOAD_SECONDS and flow.priority == "live"
+        usable_count = self.thread_count if is_short else self._count_shared_threads(now)
+        is_delayed = start > now + _PREEMPTION_SECONDS
+        return Forecast(
+            virtual_start=start,
+            backlog_seconds=max(seconds, own.pending_seconds) / self.thread_count,
+            is_saturated=is_saturated,
+            idle_thread_count=max(usable_count - slice_count, 0),
+            congestion=self._congestions[flow.priority, is_delayed],
+            is_delayed=is_delayed,
+        )
+
+    def add_search(self, search: S, forecast: Forecast, now: float) -> None:
+        search.virtual_start = forecast.virtual_start
+        for load in self._list_loads(search.flow):
+            load.pending_seconds += search.estimated_seconds
+            load.search_count += 1
+        self._loads[search.flow].last_virtual_start = search.virtual_start
+        if search.is_short_and_live:
+            self._reserved_until = now + _ACTIVITY_SECONDS
+        bisect.insort_right(self.waiting, search, key=lambda s: s.virtual_start)
+        self._waiting_seconds += search.blocking_seconds
+
+    def _remove_waiting(self, search: S) -> None:
+        self.waiting.remove(search)
+        remaining_seconds = self._waiting_seconds - search.blocking_seconds
+        self._waiting_seconds = remaining_seconds if self.waiting else 0.0
+
+    def remove_search(self, search: S, now: float) -> None:
+        """Remove a finished or cancelled search. Its credential pays for the time that it ran."""
+        if search in self.started:
+            self.started.remove(search)
+        else:
+            self._remove_waiting(search)
+        for load in self._list_loads(search.flow):
+            load.used_seconds, load.used_at = load.get_used_seconds(now) + search.used_seconds, now
+            load.pending_seconds -= search.estimated_seconds
+            load.search_count -= 1
+            if load.search_count == 0:
+                load.pending_seconds, load.last_virtual_start = 0.0, -math.inf
+
+    def advance_time(self, now: float) -> None:
+        """Charge the running searches. Call it before each change, and often while any runs."""
+        step_seconds, self._updated_at = min(now - self._updated_at, _MAX_STEP_SECONDS), now
+        for search in self.started:
+            if not search.is_paused:
+                search.used_seconds += step_seconds * search.started_count
+                if (overrun_seconds := search.used_seconds - search.estimated_seconds) > 0:
+                    search.estimated_seconds = search.used_seconds
+                    for load in self._list_loads(search.flow):
+                        load.pending_seconds += overrun_seconds
+
+    def schedule_slices(self, now: float) -> list[S]:
+        """Update `is_paused` of the started searches; return a search for each slice to start."""
+        assigned = assign_threads(
+            self.started,
+            self.waiting,
+            self.thread_count,
+            reserves_thread=now < self._reserved_until,
+        )
+        for search in self.started:
+            search.is_paused = search not in assigned
+        starts = []
+        for search, count in assigned.items():
+            if search not in self.started:
+                self._remove_waiting(search)
+                self.started.append(search)
+            new_count = count - search.started_count
+            search.started_count, search.queued_count = count, search.queued_count - new_count
+            starts += [search] * new_count
+        return starts

@@ -44,14 +44,19 @@ class Line:
     def publish_vectors(self, vectors):
         sequence = int(self._rng.integers(2**40))
         receipt = self.client.submit_contribution(
-            self.part_type, vectors, station_id="other", sequence=sequence
+            self.part_type, vectors, station_id="other", sequence=sequence, skip_review=True
         )
         return self.client.wait_until_published(receipt, 300)
 
     def sync_station(self, station):
-        """Sync an hour later, and wait until the contributions are published."""
+        """Sync an hour later, approve what is held, and wait until all of it is published."""
         self.now += 3600
         receipts = station.sync_contributions()
+        while held_uploads := station.get_state().held_uploads:
+            for upload in held_uploads:
+                if upload.is_stored:
+                    self.client.approve_contribution(self.part_type, upload.contribution_id)
+            receipts += station.sync_contributions()
         assert station.get_state().last_sync_error is None
         for receipt in receipts:
             self.client.wait_until_published(receipt, 300)
@@ -67,6 +72,17 @@ class Line:
         identifier = receipt.contribution_id
         self.client.retract_contribution(self.part_type, identifier, reason="a defect")
         return self.client.wait_until_retracted(self.part_type, identifier, 300)
+
+    def list_problem_kinds(self, station_id="s1"):
+        subject = f"{self.part_type}/{station_id}"
+        return [p.kind for p in self.client.get_status().problems if p.subject == subject]
+
+    @staticmethod
+    def wait_until(condition):
+        deadline = time.monotonic() + 120
+        while not condition():
+            assert time.monotonic() < deadline, "the condition is false after 120 s"
+            time.sleep(0.05)
 
     def get_head(self):
         return self.client.get_manifest(self.part_type)
@@ -101,3 +117,9 @@ def private_cluster(tmp_path):
 @pytest.fixture
 def private_line(private_cluster, tmp_path):
     return Line(private_cluster.create_client(), tmp_path)
+
+
+@pytest.fixture
+def clientless_line(tmp_path):
+    """The test sets `client`."""
+    return Line(None, tmp_path)

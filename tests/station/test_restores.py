@@ -1,0 +1,133 @@
+"""Stations across restores from a backup, and on a rebuilt cluster."""
+
+import contextlib
+import itertools
+import sqlite3
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from refbank import errors
+from refbank.testing import LocalCluster
+
+
+class Clusters:
+    """A sequence of one-node clusters, of which `line` uses the newest."""
+
+    def __init__(self, line, stack):
+        self._line, self._stack, self._indices = line, stack, itertools.count()
+        self.start_cluster()
+
+    def start_cluster(self):
+        self._stack.close()
+        directory = self._line.directory / f"cluster-{next(self._indices)}"
+        self._cluster = self._stack.enter_context(LocalCluster(directory, 1))
+        self._line.client = self._cluster.create_client()
+
+    def run_command(self, name, backup_name):
+        arguments = [name, self._line.directory / backup_name]
+        options = ["--config", self._cluster.client_config_path]
+        subprocess.run([sys.executable, "-m", "refbank", *arguments, *options], check=True)
+
+    def restore_backup(self, backup_name):
+        self.start_cluster()
+        self.run_command("restore", backup_name)
+
+    def open_station(self, station_id="s1", **options):
+        token = self._line.client.create_credential("station", station_id).token
+        client = self._cluster.create_client(token)
+        return self._line.open_station(station_id, client=client, **options)
+
+    def sync_station(self, station_id="s1", patches=None, **options):
+        with self.open_station(station_id, **options) as station:
+            if patches is not None:
+                station.add_approved_patches(patches)
+            receipts = self._line.sync_station(station)
+            self._line.settle_stations(station)
+        return receipts
+
+
+@pytest.fixture
+def clusters(clientless_line):
+    with contextlib.ExitStack() as stack:
+        clusters = Clusters(clientless_line, stack)
+        clientless_line.create_part_type()
+        clientless_line.publish_vectors(clientless_line.sample_patches(2000))
+        yield clusters
+
+
+def test_a_retraction_holds_in_every_later_restore(clientless_line, clusters):
+    line = clientless_line
+    resent, replaced = line.sample_patches(1, offset=3), line.sample_patches(1, offset=-3)
+    (receipt,) = clusters.sync_station("s2", replaced)
+    clusters.run_command("backup", "early")
+    clusters.sync_station("s1", resent)
+    clusters.run_command("backup", "late")
+    line.retract_contribution(receipt)
+    clusters.sync_station("s2", directory_name="replacement")
+
+    # The resend gets another receipt than the one that the later backup holds.
+    clusters.restore_backup("early")
+    line.retract_contribution(*clusters.sync_station("s1"))
+    for backup_name in (None, "late", "early"):
+        if backup_name:
+            clusters.restore_backup(backup_name)
+        assert clusters.sync_station("s1") == []
+        assert clusters.sync_station("s2", directory_name="replacement") == []
+        line.publish_vectors(line.sample_patches(1))
+        assert line.compute_distances(np.concatenate([resent, replaced])).min() > 2
+
+
+def test_lost_contributions_are_sent_again_after_the_retention_period(clientless_line, clusters):
+    line, patches, receipts = clientless_line, {}, {}
+    clusters.run_command("backup", "backup")
+    for name, offset in (("current", 3), ("upgraded", -3)):
+        patches[name] = line.sample_patches(3, offset) * 10
+        (receipts[name],) = clusters.sync_station(name, patches[name], retention_seconds=1)
+        clusters.sync_station(name, retention_seconds=1)
+    # Release 0.2.0 kept no fingerprints of the rows that it deleted.
+    with contextlib.closing(
+        sqlite3.connect(line.directory / "upgraded/station.sqlite")
+    ) as database:
+        assert database.execute("DELETE FROM fingerprints").rowcount == 1
+        database.commit()
+    clusters.restore_backup("backup")
+    (rebuilt,) = clusters.sync_station("current")
+    assert rebuilt.contribution_id == receipts["current"].contribution_id
+    clusters.sync_station("upgraded")
+    assert line.compute_distances(np.concatenate(list(patches.values()))).max() == 0
+
+
+def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_line, clusters):
+    line = clientless_line
+    clusters.sync_station(patches=(patches := line.sample_patches(1, offset=3)))
+    with clusters.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(99))
+        old_id = station.get_state().cluster_id
+    clusters.start_cluster()
+    line.create_part_type()
+    for _ in range(3):  # above the station's floor
+        line.publish_vectors(part := line.sample_patches(20))
+    new_id = line.client.get_cluster_identity().cluster_id
+
+    with clusters.open_station(adopt_cluster_id="another") as station:
+        verdict = station.inspect_part(part)
+        assert (verdict.outcome, verdict.version) == ("not_inspected", None)
+        assert station.sync_contributions() == []
+        for message in (verdict.reason, station.get_state().last_sync_error):
+            assert old_id in message and f"adopt_cluster_id={new_id!r}" in message
+        with pytest.raises(errors.ForeignClusterError):
+            station.calibrate_threshold(line.sample_parts(99))
+        assert station.get_state().floor_version == 2
+    assert line.client.list_station_changes(line.part_type, "s1", after_version=0) == []
+
+    with clusters.open_station(adopt_cluster_id=new_id) as station:
+        line.settle_stations(station)
+        assert "calibrate_threshold" in station.inspect_part(part).reason
+        calibration = station.calibrate_threshold(line.sample_parts(99))
+    assert line.compute_distances(patches) == 0
+    with clusters.open_station(adopt_cluster_id=new_id) as station:
+        assert station.get_state().calibration == calibration
+        assert station.inspect_part(part).outcome == "pass"

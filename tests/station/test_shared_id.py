@@ -1,0 +1,89 @@
+"""Two PCs with one station ID, and the bound on the patches that stations withhold."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from refbank import errors
+from refbank.client.station import reports
+from refbank.protocol.stations import StationReport
+
+
+def contribute_batch(line, directory_name):
+    with line.open_station(directory_name=directory_name) as station:
+        station.add_approved_patches(line.sample_patches(5))
+        assert len(line.sync_station(station)) == 1
+        return station.get_state().has_shared_id
+
+
+@pytest.mark.parametrize("is_cloned", [False, True])
+def test_two_pcs_that_are_never_open_together_detect_each_other(line, is_cloned):
+    line.create_part_type(capacity=1000)
+    contribute_batch(line, "a")
+    if is_cloned:
+        shutil.copytree(line.directory / "a", line.directory / "b")
+    assert [contribute_batch(line, name) for name in "bababa"][-2:] == [True, True]
+    line.wait_until(lambda: line.list_problem_kinds() == ["shared_station_id"])
+    assert [contribute_batch(line, "a") for _ in range(3)][-1] is False
+    line.wait_until(lambda: line.list_problem_kinds() == [])
+
+
+def test_a_replacement_pc_or_an_old_disk_is_not_a_shared_id(line):
+    line.create_part_type(capacity=1000)
+    results = [contribute_batch(line, name) for name in "aabb"]
+    shutil.copytree(line.directory / "b", line.directory / "old")
+    results += [contribute_batch(line, name) for name in ("b", "b", "old", "old", "old")]
+    assert not any(results)
+    assert line.list_problem_kinds() == []
+
+
+def test_two_pcs_that_only_inspect_are_detected_by_the_cluster(line, monkeypatch):
+    monkeypatch.setattr(reports, "REPORT_INTERVAL_SECONDS", 0.1)
+    line.create_part_type()
+    version = line.publish_vectors(line.sample_patches(20))
+    with line.open_station() as first, line.open_station(directory_name="b") as second:
+        line.wait_until(
+            lambda: first.get_state().has_shared_id and second.get_state().has_shared_id
+        )
+        assert line.list_problem_kinds() == ["shared_station_id"]
+        received = line.client.list_station_reports(line.part_type)
+        assert [item.report.version for item in received] == [version, version]
+
+
+def test_a_station_cannot_report_as_another(cluster, line):
+    line.create_part_type()
+    client = cluster.create_client(line.client.create_credential("station", "s1").token)
+    with pytest.raises(errors.AuthenticationError):
+        client.send_station_report(line.part_type, "s2", StationReport(session_id="1"))
+    assert line.client.list_station_reports(line.part_type) == []
+
+
+def assert_bound_holds(line, patches):
+    head = line.get_head()
+    assert line.compute_distances(patches).max() <= head.coverage_radius + head.residual_radius
+
+
+def test_the_residual_radius_bounds_the_backlog_of_the_other_pc(line):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(2000))
+    with line.open_station(upload_vectors_per_hour=2) as station:
+        station.add_approved_patches(backlog := 50 * line.sample_patches(30))
+        line.sync_station(station)
+    with line.open_station(directory_name="b") as station:
+        station.add_approved_patches(line.sample_patches(500, offset=0.2))
+        assert line.sync_station(station)
+    assert_bound_holds(line, backlog)
+
+
+def test_the_residual_radius_bounds_a_station_that_withholds_everything(line):
+    line.create_part_type(capacity=3)
+    rows = np.zeros((5, line.DIMENSION), np.float32)
+    rows[:, 0] = (0, 10, 100, 200, -9)
+    line.publish_vectors(rows[:3])
+    with line.open_station() as station:
+        station.add_approved_patches(withheld := np.stack([rows[4], rows[1] - rows[4]]))
+        assert line.sync_station(station) == []
+    line.publish_vectors(rows[3:4])
+    assert line.compute_distances(withheld).max() == 19
+    assert_bound_holds(line, withheld)

@@ -13,6 +13,7 @@ from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifes
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.files import create_directory, read_checked_file, write_checked_file
 from refbank.formats import decode_record
+from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType
 from refbank.storage.blobs import BlobStore
@@ -33,6 +34,13 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     entries: tuple[BackupEntry, ...]
     credentials: tuple[Credential, ...] = ()  # without tokens
     authority_digest: str | None = None  # of the cluster's CA certificate, if the client had one
+    cluster: ClusterIdentity | None = None  # None if release 0.2.0 wrote the backup
+
+    def list_lineage(self) -> tuple[Ancestor, ...]:
+        """Return the ancestors of a cluster that restores this backup."""
+        if self.cluster is None:
+            return (Ancestor(cluster_id=None, authority_digest=self.authority_digest),)
+        return self.cluster.list_lineage()
 
 
 @contextmanager

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from blake3 import blake3
 
 from refbank.banks.backup import (
     INDEX_NAME,
@@ -26,6 +25,11 @@ from refbank.cli.output import create_progress, print_json, print_table
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.identity import (
+    classify_cluster,
+    compute_authority_digest,
+    describe_foreign_cluster,
+)
 from refbank.protocol.manifests import Manifest
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
@@ -45,10 +49,9 @@ def has_version(client: Client, entry: BackupEntry) -> bool:
     return manifest is not None and manifest.digest == entry.digest
 
 
-def compute_authority_digest(config: Path) -> str | None:
-    """Identify the cluster's keys: the authority is created with the secret that signs tokens."""
+def read_authority_digest(config: Path) -> str | None:
     path = read_config_file(config, ClientConfig).ca_certificate
-    return None if path is None else blake3(path.read_bytes()).hexdigest()
+    return None if path is None else compute_authority_digest(path)
 
 
 def print_index(index: BackupIndex, as_json: bool) -> None:
@@ -96,7 +99,13 @@ def run_backup_command(
 ) -> None:
     """Copy a running cluster's published versions. A later run copies only what is new."""
     with open_client(config) as client, lock_backup(directory):
-        previous = read_backup_index(directory).entries if (directory / INDEX_NAME).exists() else ()
+        stored = read_backup_index(directory) if (directory / INDEX_NAME).exists() else None
+        previous, identity = stored.entries if stored else (), client.fetch_cluster_identity()
+        if stored and stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
+            raise ConflictError(
+                f"{directory} holds a backup of another cluster: this is "
+                f"{describe_foreign_cluster(stored.cluster, identity)}; use a new directory"
+            )
         for entry in previous:
             if entry.digest is not None and not has_version(client, entry):
                 raise ConflictError(
@@ -116,8 +125,11 @@ def run_backup_command(
             created_at=created_at,
             entries=tuple(entries),
             credentials=credentials,
-            authority_digest=compute_authority_digest(config),
+            authority_digest=read_authority_digest(config),
+            cluster=identity,
         )
+        if classify_cluster(identity, client.get_cluster_identity()) != "same":
+            raise UnavailableError("the cluster was restored during the backup; retry")
         if omitted := {e.part_type.name for e in previous if e.digest} - {
             h.part_type for h in heads
         }:

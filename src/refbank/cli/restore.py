@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import re
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -24,10 +25,10 @@ from refbank.banks.backup import (
 from refbank.banks.store import read_manifest
 from refbank.cli.backup import (
     BackupArgument,
-    compute_authority_digest,
     find_manifest,
     has_version,
     print_index,
+    read_authority_digest,
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time
@@ -79,6 +80,20 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
         await gather_or_cancel(upload_remaining() for _ in range(_CONCURRENT_UPLOAD_COUNT))
 
 
+@contextlib.asynccontextmanager
+async def _open_restore_client(config: ClientConfig) -> AsyncIterator[RestoreClient]:
+    connection = Connection(config.endpoints, config.token, config.ca_certificate)
+    try:
+        yield RestoreClient(connection)
+    finally:
+        await connection.close()
+
+
+async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
+    async with _open_restore_client(config) as restore:
+        await restore.record_ancestors(index.list_lineage())
+
+
 async def _restore_entries(
     client: Client,
     config: ClientConfig,
@@ -86,9 +101,7 @@ async def _restore_entries(
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
 ) -> None:
-    connection = Connection(config.endpoints, config.token, config.ca_certificate)
-    restore = RestoreClient(connection)
-    try:
+    async with _open_restore_client(config) as restore:
         await restore.begin_restore()
         for credential in credentials:
             await restore.restore_credential(credential)
@@ -107,8 +120,6 @@ async def _restore_entries(
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest)
-    finally:
-        await connection.transport.close()
 
 
 def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
@@ -130,7 +141,7 @@ def _select_credentials(
     index: BackupIndex, config: Path, keep_credentials: bool, revoked_ids: Sequence[str]
 ) -> list[Credential]:
     """Return the credentials to record. Old tokens are valid only under the same keys."""
-    digests = {index.authority_digest, compute_authority_digest(config)}
+    digests = {index.authority_digest, read_authority_digest(config)}
     if len(digests - {None}) > 1:
         return []
     if None not in digests and not keep_credentials:
@@ -179,12 +190,13 @@ def run_restore_command(
                 raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         for entry in remaining.values():
             _list_blobs(directory, entry)  # refuses an incomplete backup before any change
+        settings = read_config_file(config, ClientConfig)
         if remaining or revoke or not index.entries:
-            settings = read_config_file(config, ClientConfig)
             credentials = _select_credentials(index, config, keep_credentials, revoke or ())
             uvloop.run(
                 _restore_entries(client, settings, directory, list(remaining.values()), credentials)
             )
+        uvloop.run(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
     print(

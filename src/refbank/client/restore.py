@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential
 
@@ -21,6 +22,13 @@ class RestoreClient:
     async def begin_restore(self) -> int:
         """Return the number of each part type's first new version."""
         return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS)
+
+    async def record_ancestors(self, lineage: Sequence[Ancestor]) -> ClusterIdentity:
+        """Complete the restore: the stations and scoring nodes of `lineage` adopt the cluster."""
+        path = "/v1/restore/ancestors"
+        return await self._request(
+            "PUT", path, ClusterIdentity, DEFAULT_TIMEOUT_SECONDS, message=lineage
+        )
 
     async def restore_credential(self, credential: Credential) -> None:
         path = "/v1/restore/credentials"

@@ -41,6 +41,7 @@ class ClusterDescription(msgspec.Struct, frozen=True, kw_only=True, forbid_unkno
     format_version: int
     metadata: MetadataKind
     members: tuple[Member, ...]
+    deployment_id: str | None = None  # None if release 0.2.0 wrote the directory
 
 
 def _convert_to_toml(value: Any) -> Any:
@@ -102,8 +103,14 @@ class ClusterDirectory:
         write_file_atomically(self._secret_path, f"{cluster_secret}\n".encode())
         write_file_atomically(self._authority_key_path, authority.private_key)
         write_file_atomically(self.ca_certificate_path, authority.certificate)
+        description = ClusterDescription(
+            format_version=CLUSTER_FORMAT_VERSION,
+            metadata=metadata,
+            members=tuple(members),
+            deployment_id=secrets.token_hex(8),
+        )
         for member in members:
-            data_directory = self._write_bundle(member, members, metadata)
+            data_directory = self._write_bundle(member, description)
             if member.group is not None:
                 write_file_atomically(data_directory / BOOTSTRAP_MARKER_NAME, b"")
         client_config = ClientConfig(
@@ -112,7 +119,7 @@ class ClusterDirectory:
             ca_certificate=Path(self.ca_certificate_path.name),
         )
         write_config_file(self.client_config_path, client_config)
-        self._write_description(members, metadata)
+        write_config_file(self._description_path, description)
 
     def add_node_bundle(self, member: Member) -> Path:
         """Write the bundle of a node that joins later, and return its directory.
@@ -125,21 +132,21 @@ class ClusterDirectory:
         bundle_directory = self.get_bundle_directory(member.node_id)
         if bundle_directory.exists():
             raise ConflictError(f"{bundle_directory} exists; choose another node_id")
-        self._write_bundle(member, members, description.metadata)
-        self._write_description(members, description.metadata)
+        self._write_bundle(member, msgspec.structs.replace(description, members=tuple(members)))
+        self._write_members(members)
         return bundle_directory
 
     def remove_member(self, node_id: str) -> None:
         """Leave `node_id` out of later bundles and local starts. Its own bundle stays."""
         description = self.read_description()
         members = [member for member in description.members if member.node_id != node_id]
-        self._write_description(members, description.metadata)
+        self._write_members(members)
 
     def update_roles(self, current_members: Sequence[Member]) -> None:
         """Record the roles that the running cluster has assigned to spares."""
         description, current = self.read_description(), {m.node_id: m for m in current_members}
         members = [current.get(member.node_id, member) for member in description.members]
-        self._write_description(members, description.metadata)
+        self._write_members(members)
 
     def update_client_endpoints(self) -> None:
         """Make the administrator's client configuration list the current members."""
@@ -161,20 +168,21 @@ class ClusterDirectory:
     def _read_authority(self) -> KeyPair:
         return KeyPair(self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes())
 
-    def _write_description(self, members: Sequence[Member], metadata: MetadataKind) -> None:
-        description = ClusterDescription(
-            format_version=CLUSTER_FORMAT_VERSION, metadata=metadata, members=tuple(members)
-        )
+    def _write_members(self, members: Sequence[Member]) -> None:
+        description = msgspec.structs.replace(self.read_description(), members=tuple(members))
         write_config_file(self._description_path, description)
 
-    def _write_bundle(
-        self, member: Member, members: Sequence[Member], metadata: MetadataKind
-    ) -> Path:
+    def _write_bundle(self, member: Member, description: ClusterDescription) -> Path:
         """Return the node's new data directory."""
-        authority = self._read_authority()
+        authority, members, metadata = (
+            self._read_authority(),
+            description.members,
+            description.metadata,
+        )
         key_pair = issue_node_certificate(authority, member.node_id, [get_host(member)])
         config = {
             "node_id": member.node_id,
+            "deployment_id": description.deployment_id,
             "listen_host": choose_listen_host(get_host(member)),
             "data_directory": "data",
             "metadata": metadata,

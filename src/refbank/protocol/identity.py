@@ -1,12 +1,14 @@
-"""The identity of a cluster, and how two identities are related. No I/O."""
+"""The identity of a cluster, and how two identities are related."""
 
 from __future__ import annotations
 
 import functools
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Literal
 
 import msgspec
+from blake3 import blake3
 
 from refbank.errors import UnavailableError
 from refbank.formats import DECODE_ERRORS
@@ -47,6 +49,10 @@ class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
     def started_at_ms(self) -> int:
         return max(self.created_at_ms, self.restored_at_ms)
 
+    def includes_state(self, cluster_id: str | None) -> bool:
+        """Return whether state with this label is the cluster's. Release 0.2.0 wrote none."""
+        return self.is_upgraded if cluster_id is None else cluster_id == self.cluster_id
+
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores a backup of this one."""
         own = Ancestor(cluster_id=self.cluster_id, authority_digest=self.authority_digest)
@@ -78,8 +84,21 @@ def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity |
     return "descendant" if is_related and is_later else "foreign"
 
 
+def compute_authority_digest(ca_certificate: Path) -> str:
+    """Identify a cluster's keys: the authority is created with the secret that signs tokens."""
+    return blake3(ca_certificate.read_bytes()).hexdigest()
+
+
+def get_cluster_id(identity: ClusterIdentity | None) -> str | None:
+    return None if identity is None else identity.cluster_id
+
+
+def format_cluster_id(cluster_id: str | None) -> str:
+    return "a cluster of release 0.2.0" if cluster_id is None else f"cluster_id={cluster_id}"
+
+
 def format_cluster(identity: ClusterIdentity | None) -> str:
-    return "a cluster of release 0.2.0" if identity is None else f"cluster_id={identity.cluster_id}"
+    return format_cluster_id(get_cluster_id(identity))
 
 
 def describe_foreign_cluster(stored: ClusterIdentity, observed: ClusterIdentity | None) -> str:
@@ -87,6 +106,20 @@ def describe_foreign_cluster(stored: ClusterIdentity, observed: ClusterIdentity 
     is_replaced = classify_cluster(observed, stored) == "descendant"
     cause = "which a restore has replaced with" if is_replaced else "which was not restored from"
     return f"{format_cluster(observed)}, {cause} {format_cluster(stored)}"
+
+
+def add_ancestors(
+    identity: ClusterIdentity, lineage: tuple[Ancestor, ...], now_ms: int
+) -> ClusterIdentity:
+    """Return `identity` after a restore of a backup with `lineage`. Idempotent."""
+    known = identity.list_lineage()
+    if lineage[0] in known or lineage[0].cluster_id == identity.cluster_id:
+        return identity
+    return msgspec.structs.replace(
+        identity,
+        ancestors=tuple(dict.fromkeys((*lineage, *identity.ancestors))),
+        restored_at_ms=max(now_ms, identity.started_at_ms + 1),
+    )
 
 
 def encode_identity(identity: ClusterIdentity) -> str:

@@ -26,6 +26,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     node_id: str
     members: tuple[Member, ...]  # this node and the voting nodes at least; metadata supersedes it
+    # Shared by the bundles of one `cluster init`; None in those of release 0.2.0.
+    deployment_id: str | None = None
     data_directory: Path
     secret_file: Path  # the cluster secret, which signs all tokens
     # etcd always requires these for mutual TLS; HTTP uses them if this node's URL is https.

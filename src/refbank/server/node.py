@@ -12,9 +12,7 @@ from refbank.cores import count_available_cores
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.files import AtomicFile, create_directory, write_checked_file
 from refbank.memory import read_total_memory_bytes
-from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Credential
-from refbank.protocol.transport import Transport
 from refbank.search import compile_kernels
 from refbank.server.admission import Admission, open_metadata_store
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
@@ -25,6 +23,9 @@ from refbank.server.cluster.spares import Spare
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
+from refbank.server.identity.monitor import IdentityMonitor
+from refbank.server.identity.store import confine_store
+from refbank.server.identity.survey import create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
 from refbank.server.merging.compactor import Compactor
@@ -55,17 +56,19 @@ class Node:
             path.unlink()
         self.disk = DiskMonitor(config.data_directory)
 
-        token = issue_credential(self.cluster_secret, "node", config.node_id).token
-        self.transport = Transport(token, config.ca_certificate)
+        self.transport = create_node_transport(config)
         self.catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
         self.peers = Peers(config.member, self.catalog, self.transport, self.get_state)
         has_storage = config.member.group is not None
         self._store = (
-            open_metadata_store(config, self.catalog.list_members) if has_storage else None
+            confine_store(open_metadata_store(config, self.catalog.list_members), config)
+            if has_storage
+            else None
         )
         self.coordinator = Coordinator(
             self.catalog, self.peers, self._store, store_has_quorum=config.metadata == "etcd"
         )
+        self.identity = IdentityMonitor(config, self.coordinator)
         self.archives = Archives(
             config.data_directory / "part-types", self.coordinator, self.transport
         )
@@ -93,6 +96,7 @@ class Node:
         )
         self.station_reports = StationReports(self.coordinator)
         self.reporter = Reporter(self.coordinator, self.scoring)
+        self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.station_reports.list_problems)
         if self.admission is not None:
             self.reporter.add_problem_source(self.admission.list_etcd_problems)
@@ -116,6 +120,8 @@ class Node:
     @property
     def is_ready(self) -> bool:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
+        if self.identity.is_outvoted:
+            return False
         is_current = self.admission is None or self.admission.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round
 
@@ -157,7 +163,7 @@ class Node:
         logger.info("kernels are compiled")
 
     async def run(self) -> None:
-        """Run until cancelled. A spare returns once it must restart with new roles."""
+        """Run until cancelled. Return to restart: with a spare's new roles, or when outvoted."""
         peers, changed = self.peers, self.catalog.changed
         loops = [
             self._compile_kernels(),
@@ -166,6 +172,7 @@ class Node:
             ),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
+            run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
@@ -185,7 +192,7 @@ class Node:
                 for loop in loops:
                     group.create_task(loop)
 
-        activities = [run_loops()]
+        activities = [run_loops(), self.identity.wait_until_outvoted()]
         if self.config.member.is_spare:
             spare = Spare(self.catalog, peers, self.config.replacement_delay_seconds)
             loops.append(run_periodically(spare.request_replacement, 1.0))

@@ -23,6 +23,7 @@ from refbank.server.admission.etcd_version import find_etcd_program
 from refbank.server.admission.state import EtcdOrigin
 from refbank.server.admission.stores import create_ssl_context
 from refbank.server.config import NodeConfig
+from refbank.server.identity.label import label_etcd_directory, load_identity
 from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, SOCKET_SCHEME, EtcdClient, Json
 
 ETCD_DIRECTORY_NAME = "etcd"
@@ -66,6 +67,13 @@ def _create_socket_directory() -> Iterator[Path]:
             shutil.rmtree(path, ignore_errors=True)
 
 
+def _create_cluster_token(config: NodeConfig, epoch: int) -> str:
+    """Return the source of etcd's cluster ID. Members with different IDs exchange no messages."""
+    identity = load_identity(config)
+    suffix = "" if identity.is_upgraded else f"/{identity.cluster_id}"
+    return blake3(f"etcd/{epoch}/{config.read_secret()}{suffix}".encode()).hexdigest()
+
+
 def _list_arguments(
     config: NodeConfig, directory: Path, origin: EtcdOrigin, epoch: int
 ) -> list[str]:
@@ -79,9 +87,7 @@ def _list_arguments(
         "initial-advertise-peer-urls": member.etcd_peer_url,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in origin.peer_urls.items()),
         "initial-cluster-state": origin.cluster_state,
-        "initial-cluster-token": blake3(
-            f"etcd/{epoch}/{config.read_secret()}".encode()
-        ).hexdigest(),
+        "initial-cluster-token": _create_cluster_token(config, epoch),
         # For outgoing connections.
         "peer-cert-file": config.certificate.absolute(),
         "peer-key-file": config.private_key.absolute(),
@@ -171,6 +177,7 @@ async def start_etcd(
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
+    await asyncio.to_thread(label_etcd_directory, directory, load_identity(config))
     with _create_socket_directory() as socket_directory:
         process = await asyncio.create_subprocess_exec(
             *get_launcher_command(),

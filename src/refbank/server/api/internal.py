@@ -14,6 +14,7 @@ from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat
 from refbank.server.concurrency import start_background_task
+from refbank.server.identity.survey import IDENTITY_PATH
 from refbank.server.ledger.archive import Archive, StoreRequest
 from refbank.server.ledger.prepared_compaction import CompactionRequest
 from refbank.server.merging.tree_tasks import TaskRequest
@@ -32,6 +33,7 @@ class InternalApi:
         admission_routes = self._node.admission.routes if self._node.admission else []
         return [
             Endpoint("POST", "/internal/heartbeats", self.answer_heartbeat, NODES),
+            Endpoint("GET", IDENTITY_PATH, self.get_identity, NODES),
             Endpoint("GET", "/internal/state", self.get_state, NODES),
             Endpoint("GET", "/internal/report", self.get_report, NODES),
             Endpoint("GET", "/internal/catalog", self.read_catalog, NODES),
@@ -54,6 +56,9 @@ class InternalApi:
     async def answer_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat = await read_message(request, Heartbeat)
         return create_json_response(self._node.peers.answer_heartbeat(heartbeat))
+
+    async def get_identity(self, _: web.Request) -> web.Response:
+        return create_json_response(self._node.identity.create_report())
 
     async def get_state(self, _: web.Request) -> web.Response:
         return create_json_response(self._node.get_state())

@@ -10,18 +10,21 @@ import time
 import msgspec
 from aiohttp import web
 
-from refbank.errors import ConflictError
-from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
+from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential
 from refbank.server.api.requests import create_json_response, read_body, read_message
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.cluster import administration, keys
-from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
+from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_identity
 from refbank.server.ledger.archive import Archive
 from refbank.server.node import Node
 
 _REPLICATION_BATCH_SIZE = 2000
+# Each response header lists the ancestors, and HTTP clients limit a header to 8 KB.
+_MAX_ANCESTOR_COUNT = 32
 
 
 async def _read_digests(request: web.Request) -> list[str]:
@@ -36,6 +39,7 @@ class RestoreApi:
         path, roles = PART_TYPE + "/restore", ADMINISTRATORS
         return [
             Endpoint("POST", "/v1/restore", self.begin_restore, roles, "storage"),
+            Endpoint("PUT", "/v1/restore/ancestors", self.record_ancestors, roles, "storage"),
             Endpoint("POST", "/v1/restore/credentials", self.restore_credential, roles, "storage"),
             Endpoint("POST", path + "/missing-blobs", self.find_missing_blobs, roles, "group"),
             Endpoint("POST", path + "/blobs", self.store_blob, roles, "group", UPLOAD_PAGE_BYTES),
@@ -56,6 +60,37 @@ class RestoreApi:
             puts = {keys.FIRST_VERSION: b"%d" % version}
             if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:
                 return create_json_response(version)
+
+    async def record_ancestors(self, request: web.Request) -> web.Response:
+        """The last step of a restore. Until then, the cluster is foreign to the lost one's nodes
+        and stations, so none of them writes to a part type that is still to be loaded."""
+        lineage = await read_message(request, tuple[Ancestor, ...])
+        if not lineage:
+            raise InvalidInputError(
+                "the body is an empty list; expected the backup's cluster first"
+            )
+        for ancestor in lineage:
+            if ancestor.cluster_id is not None:
+                validate_name(ancestor.cluster_id, "cluster_id")
+            if ancestor.authority_digest is not None:
+                validate_digest(ancestor.authority_digest)
+        while True:
+            seen = await self._coordinator.transact(reads=[keys.IDENTITY, keys.FIRST_VERSION])
+            if (identity := decode_identity(seen.records)) is None:
+                raise UnavailableError("the cluster has not recorded its identity yet")
+            restored = add_ancestors(identity, lineage, time.time_ns() // 10**6)
+            if restored == identity or keys.FIRST_VERSION not in seen.records:
+                return create_json_response(identity)  # The backup is of this cluster.
+            if len(ancestors := restored.ancestors) > _MAX_ANCESTOR_COUNT:
+                # The oldest one relates all the clusters in between.
+                ancestors = (*ancestors[: _MAX_ANCESTOR_COUNT - 1], ancestors[-1])
+                restored = msgspec.structs.replace(restored, ancestors=ancestors)
+            result = await self._coordinator.write_catalog(
+                {keys.IDENTITY: seen.get_revision(keys.IDENTITY)},
+                {keys.IDENTITY: encode_identity(restored).encode()},
+            )
+            if result.succeeded:
+                return create_json_response(restored)
 
     async def restore_credential(self, request: web.Request) -> web.Response:
         credential = await read_message(request, Credential)

@@ -12,6 +12,7 @@ import msgspec
 
 from refbank.files import read_checked_file, write_checked_file
 from refbank.formats import decode_record
+from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
 from refbank.server.concurrency import Signal
@@ -51,6 +52,11 @@ def decode_epoch(records: Mapping[str, Record]) -> int:
     return int(records[keys.EPOCH].value) if keys.EPOCH in records else 0
 
 
+def decode_identity(records: Mapping[str, Record]) -> ClusterIdentity | None:
+    record = records.get(keys.IDENTITY)
+    return msgspec.json.decode(record.value, type=ClusterIdentity) if record else None
+
+
 class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     """The records written after `after_revision`, up to `position`."""
 
@@ -67,6 +73,7 @@ class Catalog:
         self.position: Position = (0, 0)
         self.changed = Signal()
         self.members = {member.node_id: member for member in initial_members}
+        self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.heads: dict[str, Head] = {}
         self.demands: dict[str, dict[str, float]] = {}
@@ -111,6 +118,9 @@ class Catalog:
     def apply_update(self, update: CatalogUpdate | None) -> None:
         if update is None or update.position <= self.position:
             return
+        identity = decode_identity(update.records)
+        if identity and self.identity and identity.cluster_id != self.identity.cluster_id:
+            return
         if update.after_revision == 0:
             self._records = dict(update.records)
         elif update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
@@ -121,6 +131,7 @@ class Catalog:
         if self.has_members_record:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
             self.members = {member.node_id: member for member in members}
+        self.identity = decode_identity(self._records)
         self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
         self.heads = self._decode_prefix(keys.HEADS, Head)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])

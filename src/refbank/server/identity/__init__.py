@@ -1,0 +1,1 @@
+"""Keeps the state and the traffic of different clusters apart (journal/cluster-identity.md)."""

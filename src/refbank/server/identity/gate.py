@@ -1,0 +1,291 @@
+"""Holds a starting node back until it knows that its disk belongs to the running cluster.
+
+The gate answers only the peers' questions about identity. It writes nothing to a foreign disk.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import random
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Callable, Mapping
+
+import msgspec
+from aiohttp import web
+
+from refbank.errors import AuthenticationError, RefbankError, UnavailableError
+from refbank.protocol.credentials import verify_token
+from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
+from refbank.protocol.messages import Member
+from refbank.server.admission.exchange import LATE_PEER_WAIT_SECONDS
+from refbank.server.api.error_responses import create_error_response
+from refbank.server.api.requests import create_json_response, read_message
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, decode_identity
+from refbank.server.cluster.keys import IDENTITY
+from refbank.server.concurrency import log_failure
+from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
+from refbank.server.identity import ballots
+from refbank.server.identity.ballots import AcceptorState, Proposal
+from refbank.server.identity.label import (
+    FOREIGN_DISK_ADVICE,
+    Label,
+    check_own_disk,
+    discard_cluster_state,
+    has_storage_state,
+    is_cache_only,
+    load_label,
+    write_label,
+)
+from refbank.server.identity.standing import IdentityReport, decide_standing
+from refbank.server.identity.store import OWNER_KEYS, check_store_records, name_store
+from refbank.server.identity.survey import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, Survey
+from refbank.storage.metadata import Record
+from refbank.storage.sqlite_store import SqliteStore
+
+BALLOT_PATH = "/internal/identity/ballots"
+# Set for the process that follows an outvoted one, so that silence does not reinstate the disk.
+OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
+_STARTING_INTERVAL_SECONDS = 0.2
+_REFUSED_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+async def _read_sqlite_owner(config: NodeConfig) -> Mapping[str, Record]:
+    """Return no records for a file that is absent or unreadable, which the admission reports."""
+    path = config.sqlite_file
+    if config.metadata != "sqlite" or config.member.group is None or not (path and path.exists()):
+        return {}
+    store = SqliteStore(path)
+    try:
+        return (await store.read_cached([*OWNER_KEYS, IDENTITY])).records
+    except UnavailableError:
+        return {}
+    finally:
+        await store.close()
+
+
+class Gate:
+    def __init__(self, config: NodeConfig, *, was_refused: bool) -> None:
+        """`was_refused`: the previous process of this node saw another cluster prevail."""
+        self._config, self._label, self._survey = config, load_label(config), Survey(config)
+        self._has_own_bundle = self._label.deployment_id == config.deployment_id
+        self._was_refused = was_refused
+        catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self._members = catalog.list_members() if self._has_own_bundle else list(config.members)
+        self._voters = [member for member in self._members if member.is_voter]
+        self._epoch = catalog.position[0]
+        has_marker = (config.data_directory / BOOTSTRAP_MARKER_NAME).exists()
+        self._may_bootstrap = has_marker and not has_storage_state(config)
+        self._label_lock, self._ballot_round = asyncio.Lock(), 0
+        self._majority_answered_at: float | None = None
+        self._reason = f"node {config.node_id} is starting"
+
+    # Answering
+
+    def _create_report(self) -> IdentityReport:
+        label = self._label
+        return IdentityReport(
+            identity=label.identity, is_provisional=label.is_provisional, epoch=self._epoch
+        )
+
+    async def _save_label(self, label: Label) -> None:
+        await asyncio.to_thread(write_label, self._config.data_directory, label)
+        self._label = label
+
+    async def _accept_proposal(self, proposal: Proposal) -> AcceptorState:
+        async with self._label_lock:
+            if self._label.identity is not None or not self._may_bootstrap:
+                raise UnavailableError(f"node {self._config.node_id} forms no new cluster")
+            state = ballots.apply_proposal(self._label.acceptor, proposal)
+            if state != self._label.acceptor:
+                await self._save_label(msgspec.structs.replace(self._label, acceptor=state))
+            return state
+
+    async def _answer_request(self, request: web.Request) -> web.Response:
+        try:
+            token = request.headers.get("Authorization", "").partition(" ")[2]
+            is_node = verify_token(self._config.read_secret(), token.strip()).role == "node"
+        except AuthenticationError:
+            return create_error_response(UnavailableError("the node is not ready"))
+        try:
+            if is_node and request.path == IDENTITY_PATH:
+                return create_json_response(self._create_report())
+            if is_node and request.path == BALLOT_PATH:
+                accepting = self._accept_proposal(await read_message(request, Proposal))
+                return create_json_response(await asyncio.shield(accepting))
+            raise UnavailableError(self._reason)
+        except RefbankError as error:
+            return create_error_response(error)
+        except OSError as error:
+            return create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
+
+    def create_application(self) -> web.Application:
+        application = web.Application()
+        application.router.add_route("*", "/{path:.*}", self._answer_request)
+        return application
+
+    # Forming a new cluster
+
+    async def _send_proposal(self, proposal: Proposal) -> list[AcceptorState]:
+        async def send_to_voter(voter: Member) -> AcceptorState | None:
+            try:
+                return await self._survey.transport.request_json(
+                    voter.url,
+                    "POST",
+                    BALLOT_PATH,
+                    AcceptorState,
+                    message=proposal,
+                    timeout_seconds=SURVEY_TIMEOUT_SECONDS,
+                )
+            except RefbankError:
+                return None
+
+        others = [voter for voter in self._voters if voter.node_id != self._config.node_id]
+        own_reply = await self._accept_proposal(proposal)
+        replies = [own_reply, *filter(None, await asyncio.gather(*map(send_to_voter, others)))]
+        self._ballot_round = max(self._ballot_round, *(reply.promised[0] for reply in replies))
+        return replies
+
+    async def _propose_identity(self) -> ClusterIdentity | None:
+        """Return the chosen identity, or None if this ballot had no majority."""
+        self._ballot_round = max(self._ballot_round, self._label.acceptor.promised[0]) + 1
+        ballot, voter_count = (self._ballot_round, self._config.node_id), len(self._voters)
+        replies = await self._send_proposal(Proposal(ballot))
+        if not ballots.has_majority(ballot, replies, voter_count):
+            return None
+        candidate = ClusterIdentity(
+            cluster_id=secrets.token_hex(8),
+            authority_digest=compute_authority_digest(self._config.ca_certificate),
+            created_at_ms=time.time_ns() // 10**6,
+        )
+        identity = ballots.select_identity(replies, candidate)
+        replies = await self._send_proposal(Proposal(ballot, identity))
+        return identity if ballots.has_majority(ballot, replies, voter_count) else None
+
+    def _may_propose(self, answer_count: int) -> bool:
+        """A voter that has not answered yet may hold an existing cluster."""
+        if not (self._may_bootstrap and self._config.member.is_voter):
+            return False
+        if 2 * answer_count <= len(self._voters):
+            self._majority_answered_at = None
+            return False
+        self._majority_answered_at = self._majority_answered_at or time.monotonic()
+        has_waited = time.monotonic() - self._majority_answered_at > LATE_PEER_WAIT_SECONDS
+        return has_waited or answer_count == len(self._voters)
+
+    # Deciding
+
+    async def _join_cluster(self, identity: ClusterIdentity, *, is_provisional: bool) -> None:
+        async with self._label_lock:
+            if (previous := self._label.identity) is not None:
+                logger.warning("discarding the cached state of cluster_id=%s", previous.cluster_id)
+                await asyncio.to_thread(discard_cluster_state, self._config)
+            deployment_id = self._config.deployment_id
+            await self._save_label(
+                Label(deployment_id=deployment_id, identity=identity, is_provisional=is_provisional)
+            )
+        logger.info("the node has joined cluster_id=%s", identity.cluster_id)
+
+    def _set_reason(self, reason: str, log: Callable[[str], None]) -> None:
+        if (reason := f"node {self._config.node_id} {reason}") != self._reason:
+            self._reason = reason
+            log(reason)
+
+    def _describe_refusal(self, own: ClusterIdentity, running: ClusterIdentity) -> str:
+        reason = (
+            f"is refused: data_directory={self._config.data_directory} belongs to another cluster, "
+            f"cluster_id={own.cluster_id}, but its peers run cluster_id={running.cluster_id}; "
+            f"{FOREIGN_DISK_ADVICE}"
+        )
+        if is_cache_only(self._config) and not running.ancestors:
+            reason += ", unless a restore of its cluster's backup is still to complete"
+        return reason
+
+    async def _attempt_passage(self) -> bool:
+        config, own = self._config, self._label.identity
+        reports = await self._survey.collect_reports(self._members, self._create_report())
+        if own is None and self._may_bootstrap and config.deployment_id is not None:
+            # Release 0.2.0 cannot have created the cluster of a later release's bundles.
+            reports = {
+                node_id: report
+                for node_id, report in reports.items()
+                if report.identity is None or not report.identity.is_upgraded
+            }
+        standing = decide_standing(
+            config.node_id,
+            reports,
+            {voter.node_id for voter in self._voters},
+            is_cache_only=is_cache_only(config),
+            needs_confirmation=self._was_refused or not self._has_own_bundle,
+            is_identity_known=self._has_own_bundle or not (own and own.is_upgraded),
+        )
+        if standing.action == "serve":
+            return True
+        if standing.action == "join" and standing.identity is not None:
+            is_provisional = own is None or self._label.is_provisional
+            await self._join_cluster(standing.identity, is_provisional=is_provisional)
+            return True
+        if own is not None and standing.identity is not None:
+            self._was_refused = True
+            self._set_reason(self._describe_refusal(own, standing.identity), logger.error)
+        elif own is not None and not self._was_refused:
+            self._set_reason(
+                f"waits for its peers: data_directory={config.data_directory} was written under "
+                "another cluster's bundle",
+                logger.warning,
+            )
+        elif own is None:
+            self._set_reason("has an empty disk, and waits for a voting node", logger.info)
+            if self._may_propose(len(reports)) and (identity := await self._propose_identity()):
+                await self._join_cluster(identity, is_provisional=False)
+                return True
+        return False
+
+    async def _repeat_until_passed(self) -> None:
+        while True:
+            try:
+                if await self._attempt_passage():
+                    return
+            except (UnavailableError, OSError) as error:
+                log_failure("joining a cluster", error)
+            seconds = _REFUSED_INTERVAL_SECONDS if self._was_refused else _STARTING_INTERVAL_SECONDS
+            await asyncio.sleep(seconds * random.uniform(0.5, 1.5))  # Proposers must not duel.
+
+    async def wait_until_passed(self) -> None:
+        """Return once the node may run. Raises ForeignClusterError for a foreign SQLite file."""
+        config = self._config
+        try:
+            # The file is the only witness if the disk of a single node is damaged.
+            is_lone = len(self._voters) == 1 and config.member.is_voter
+            if self._label.identity is None and is_lone and not self._may_bootstrap:
+                identity = decode_identity(await _read_sqlite_owner(config))
+                if identity is not None:
+                    await self._join_cluster(identity, is_provisional=True)
+            await self._repeat_until_passed()
+        finally:
+            await self._survey.transport.close()
+        assert self._label.identity is not None
+        records = await _read_sqlite_owner(config)
+        check_store_records(records, self._label.identity, name_store(config))
+
+
+async def pass_gate(
+    config: NodeConfig, listener: socket.socket, ssl_context: ssl.SSLContext | None
+) -> None:
+    """Answer on a copy of `listener` until the node may run. Raises for a disk that no peer
+    could vouch for."""
+    check_own_disk(config)
+    gate = Gate(config, was_refused=os.environ.pop(OUTVOTED_VARIABLE, None) is not None)
+    runner = web.AppRunner(gate.create_application(), access_log=None, shutdown_timeout=1.0)
+    await runner.setup()
+    try:
+        await web.SockSite(runner, listener.dup(), ssl_context=ssl_context, backlog=4096).start()
+        await gate.wait_until_passed()
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,127 @@
+"""A running node's identity: refuses other clusters' requests, and notices when one prevails."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterator
+
+from refbank.errors import ForeignClusterError
+from refbank.protocol.identity import ClusterIdentity, encode_identity, format_cluster_id
+from refbank.protocol.messages import Problem
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.config import NodeConfig
+from refbank.server.identity.label import (
+    Label,
+    is_cache_only,
+    load_identity,
+    load_label,
+    read_label,
+    write_label,
+)
+from refbank.server.identity.standing import IdentityReport, decide_standing
+from refbank.server.identity.survey import Survey
+
+_SURVEY_INTERVAL_SECONDS = 0.5
+_PROBLEM_LIFETIME_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class IdentityMonitor:
+    def __init__(self, config: NodeConfig, coordinator: Coordinator) -> None:
+        self._config, self._coordinator = config, coordinator
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._identity = load_identity(config)
+        self._is_provisional = load_label(config).is_provisional
+        self._saved_label = read_label(config.data_directory)
+        self._is_cache_only = is_cache_only(config)
+        self._foreign_nodes: dict[str, tuple[str | None, float]] = {}
+        self.is_outvoted = False  # Another cluster prevails; the node must restart into the gate.
+
+    def get_identity(self) -> ClusterIdentity:
+        recorded = self._catalog.identity
+        if recorded is not None and recorded.restored_at_ms > self._identity.restored_at_ms:
+            self._identity = recorded
+        return self._identity
+
+    def format_header(self) -> str:
+        return encode_identity(self.get_identity())
+
+    def _has_quorum(self) -> bool:
+        voters = self._catalog.list_voters()
+        return 2 * len(self._peers.list_admitted(voters)) > len(voters)
+
+    def create_report(self) -> IdentityReport:
+        return IdentityReport(
+            identity=self.get_identity(),
+            is_provisional=self._is_provisional,
+            has_quorum=self._has_quorum(),
+            epoch=self._catalog.position[0],
+        )
+
+    def record_peer(self, node_id: str, cluster_id: str | None) -> None:
+        """Remember for the status that a member has called from another cluster."""
+        if node_id in self._catalog.members and not self._identity.includes_state(cluster_id):
+            self._foreign_nodes[node_id] = (cluster_id, time.monotonic())
+
+    def check_caller(self, cluster_id: str | None) -> None:
+        """`cluster_id` is None for a node of release 0.2.0."""
+        if not self._identity.includes_state(cluster_id):
+            raise ForeignClusterError(
+                f"node {self._config.node_id} belongs to cluster_id={self._identity.cluster_id}, "
+                f"but the request is for {format_cluster_id(cluster_id)}"
+            )
+
+    def list_problems(self) -> Iterator[Problem]:
+        for node_id, (cluster_id, called_at) in self._foreign_nodes.items():
+            member = self._catalog.members.get(node_id)
+            is_recent = time.monotonic() - called_at < _PROBLEM_LIFETIME_SECONDS
+            if is_recent and member is not None and self._peers.get_state(member) is None:
+                message = (
+                    f"its disk belongs to {format_cluster_id(cluster_id)}, not to cluster_id="
+                    f"{self._identity.cluster_id}; restart it with an empty data directory"
+                )
+                yield Problem("foreign_node", node_id, message)
+
+    async def update_labels(self) -> None:
+        """Keep the disk's label current, and label the store of an upgraded cluster."""
+        has_quorum = self._has_quorum()
+        label = Label(
+            deployment_id=self._config.deployment_id,
+            identity=self.get_identity(),
+            is_provisional=self._is_provisional and not has_quorum,
+        )
+        if label != self._saved_label:
+            await asyncio.to_thread(write_label, self._config.data_directory, label)
+            self._saved_label, self._is_provisional = label, label.is_provisional
+        own = self._peers.member
+        is_unlabeled = self._catalog.has_members_record and self._catalog.identity is None
+        if is_unlabeled and has_quorum and own.is_voter and self._peers.list_admitted([own]):
+            await self._coordinator.write_catalog({}, {})  # Any write labels the store.
+
+    async def wait_until_outvoted(self) -> None:
+        """Return once another cluster prevails. While its own has a quorum, none can."""
+        survey = Survey(self._config)
+        try:
+            while not self.is_outvoted:
+                await asyncio.sleep(_SURVEY_INTERVAL_SECONDS)
+                if self._has_quorum():
+                    continue
+                reports = await survey.collect_reports(
+                    self._catalog.list_members(), self.create_report()
+                )
+                standing = decide_standing(
+                    self._config.node_id,
+                    {**reports, self._config.node_id: self.create_report()},
+                    {voter.node_id for voter in self._catalog.list_voters()},
+                    is_cache_only=self._is_cache_only,
+                )
+                if standing.identity is not None:
+                    self.is_outvoted = True
+                    logger.warning(
+                        "the peers run cluster_id=%s; restarting", standing.identity.cluster_id
+                    )
+        finally:
+            await survey.transport.close()

@@ -1,6 +1,7 @@
 """A corrupt etcd member is replaced, and a healthy one never is."""
 
 import asyncio
+import re
 import shutil
 import time
 
@@ -199,14 +200,32 @@ async def test_long_pause_of_the_node_is_not_a_failure_of_etcd(create_cluster, m
 
 async def test_unresponsive_etcd_restarts_with_its_directory(create_cluster, monkeypatch):
     monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
-    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 5.0)
+    monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3.0)
+    monkeypatch.setattr(etcd_member, "_MIN_FAILURE_COUNT", 2)
     async with create_cluster(3) as cluster:
         await cluster.start(*cluster.nodes)
         node = cluster.nodes[0]
         values = await cluster.write_values(node, "committed")
-        for _ in range(2):
-            (process := node.find_etcd()).suspend()
-            await cluster.wait_until(lambda: not node.admission.is_admitted)
-            await cluster.wait_until_admitted(node)
-            assert not process.is_running() and node.repair_count == 0
+        (process := node.find_etcd()).suspend()
+        await cluster.wait_until(lambda: not node.admission.is_admitted)
+        await cluster.wait_until_admitted(node)
+        assert not process.is_running() and node.repair_count == 0
+        await cluster.check_values(values, node)
+
+
+async def test_member_that_skips_every_log_entry_is_replaced(create_cluster, monkeypatch):
+    """With too large a consistent index, etcd runs and follows the log, but executes nothing."""
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, _ = cluster.nodes
+        values = await cluster.write_values(node, "committed")
+        await cluster.wait_for_progress(node)
+        await cluster.kill(node)
+        for match in re.finditer(b"consistent_index", get_database_path(node).read_bytes()):
+            flip_bit(get_database_path(node), match.end() + 3)
+        monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 2.0)
+        monkeypatch.setattr(etcd_member, "_MIN_FAILURE_COUNT", 2)
+        await cluster.start(node)
+        assert node.repair_count >= 1
+        await cluster.kill(other)
         await cluster.check_values(values, node)

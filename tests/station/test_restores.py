@@ -100,6 +100,23 @@ def test_lost_contributions_are_sent_again_after_the_retention_period(clientless
     assert line.compute_distances(np.concatenate(list(patches.values()))).max() == 0
 
 
+def test_an_approved_upload_is_not_screened_again_after_a_restore(clientless_line, clusters):
+    line, receipts = clientless_line, {}
+    clusters.run_command("backup", "backup")
+    options = {"retained": {}, "expired": {"retention_seconds": 1}}
+    for offset, name in enumerate(options, 1):
+        with clusters.open_station(name, **options[name]) as station:
+            station.add_approved_patches(255**offset * line.sample_patches(200, offset))
+            assert station.sync_contributions() == []
+            receipts[name] = line.sync_station(station)[0]
+            for _ in range(2):
+                line.sync_station(station)
+    clusters.restore_backup("backup")
+    for name in options:
+        with clusters.open_station(name) as station:
+            assert station.sync_contributions()[0].digest == receipts[name].digest
+
+
 def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_line, clusters):
     line = clientless_line
     clusters.sync_station(patches=(patches := line.sample_patches(1, offset=3)))

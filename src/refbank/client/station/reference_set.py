@@ -113,9 +113,10 @@ class ReferenceSet:
             )
             return database.count_used_bytes() <= limit_bytes
 
-    def list_array_ids(self) -> list[int]:
-        rows = self._database.run_query("SELECT array_id FROM segments ORDER BY array_id")
-        return [array_id for (array_id,) in rows]
+    def list_array_ids(self, batch_ids: Collection[int] | None = None) -> list[int]:
+        """Return the segments of `batch_ids`, or of all batches."""
+        rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
+        return [key for key, batch_id in rows if batch_ids is None or batch_id in batch_ids]
 
     def read_segments(self, array_ids: Iterable[int]) -> Iterator[Segment]:
         """Yield the segments that still exist, one at a time."""
@@ -141,8 +142,7 @@ class ReferenceSet:
         self, batch_ids: Collection[int]
     ) -> Iterator[tuple[Segment, NDArray[np.intp], Vectors]]:
         """Yield the batches' readable segments, with their sent patches and those row indices."""
-        rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
-        for segment in self.read_segments(key for key, batch_id in rows if batch_id in batch_ids):
+        for segment in self.read_segments(self.list_array_ids(batch_ids)):
             indices = np.flatnonzero(segment.coverage["state"] == PatchState.SENT)
             if (
                 len(indices)

@@ -12,7 +12,7 @@ import numpy as np
 from refbank.client.station.cluster_binding import ClusterBinding
 from refbank.client.station.database import Database, Properties
 from refbank.client.station.delivery import Delivery
-from refbank.client.station.outbox import Outbox
+from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.recheck import invalidate_covers, score_uncovered
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
@@ -82,14 +82,22 @@ class Synchronizer:
             )
             invalidate_covers(database, reference_set, bank, head, cluster)
             if head is not None and head.row_count > 0 and has_budget:
-                score_uncovered(database, reference_set, bank, head, array_ids)
+                score_uncovered(database, reference_set, bank, head, self._exclude_held(array_ids))
         # An overloaded cluster would only get more work from an unfiltered summary.
         if has_budget and not isinstance(self.last_error, OverloadedError):
-            self._summarize_patches(array_ids, available_count, delivery.min_sequence)
+            self._summarize_patches(
+                self._exclude_held(array_ids), available_count, delivery.min_sequence
+            )
         if self.last_error is None:
             with self._record_errors():
                 delivery.send_entries()
         return delivery.receipts
+
+    def _exclude_held(self, array_ids: list[int]) -> list[int]:
+        """The rest of a held upload's batches waits too, or it would get later summaries held."""
+        entries = filter(OutboxEntry.awaits_review, self._outbox.list_entries())
+        held_ids = self._reference_set.list_array_ids({i for e in entries for i in e.batch_ids})
+        return sorted(set(array_ids).difference(held_ids))
 
     def _refill_budget(self, properties: Properties, now: float) -> None:
         rate = self._limits.upload_vectors_per_hour

@@ -14,8 +14,8 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.storage import LocalPublisher
 from refbank.banks.contributions import compute_digest_key
-from refbank.banks.cost_sampling import measure_pair_seconds
-from refbank.banks.costs import MergeSize
+from refbank.banks.cost_sampling import measure_stored_uploads
+from refbank.banks.costs import estimate_merge_seconds
 from refbank.banks.tasks import Leaf
 from refbank.cores import count_available_cores
 from refbank.protocol.ledger import Retraction
@@ -66,14 +66,14 @@ def estimate_seconds(publisher, contributions, thread_count):
         Leaf(c.blob, 0, c.receipt.row_count, compute_digest_key(c.receipt.digest))
         for c in contributions
     ]
-    pair_seconds = measure_pair_seconds(
+    pair_seconds = measure_stored_uploads(
         publisher.store.directory, DIMENSION, head, uploads, [u.blob for u in uploads]
     )
-    row_count = sum(upload.row_count for upload in uploads)
-    size = MergeSize(publisher.part_type, head.row_count if head else 0, row_count, thread_count)
-    return row_count * size.estimate_row_seconds(None), sum(
-        u.row_count * size.estimate_row_seconds(pair_seconds[u.blob]) for u in uploads
-    )
+    size = (head.row_count if head else 0, np.array([upload.row_count for upload in uploads]))
+    return [
+        estimate_merge_seconds(publisher.part_type, *size, np.array(seconds), thread_count).sum()
+        for seconds in (np.nan, pair_seconds)
+    ]
 
 
 def measure_kind(kind, state, options):

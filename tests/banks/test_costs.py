@@ -59,12 +59,18 @@ def test_the_cost_sample_holds_bank_rows_and_uploads_and_no_row_finds_itself(
         contribution = publisher.create_contribution(row_count)
         key = compute_digest_key(contribution.receipt.digest)
         uploads.append(Leaf(contribution.blob, 0, row_count, key))
-        pair_seconds = cost_sampling.measure_pair_seconds(
+        pair_seconds = cost_sampling.measure_stored_uploads(
             publisher.store.directory, 8, publisher.head, uploads, [contribution.blob]
         )
     # The second upload is too small to redraw the sample.
     assert searches == [(100, 20, True), (100, 10, True), (140, 30, True)]
-    assert pair_seconds == {contribution.blob: pytest.approx(1 / 30 / 140)}
+    assert pair_seconds == [pytest.approx(1 / 30 / 140)]
+
+    rows = publisher.rng.standard_normal((10, 8), np.float32)
+    for head, stored, row_count in (publisher.head, uploads, 150), (None, [], 10):
+        arguments = (publisher.store.directory, 8, head, stored, rows, len(rows))
+        assert cost_sampling.measure_new_upload(*arguments) == [pytest.approx(1 / 10 / row_count)]
+        assert searches[-1][1:] == (10, True)
 
 
 def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,7 +15,8 @@ from refbank.banks.store import PartTypeStore, open_blob_store
 from refbank.banks.tasks import Leaf, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
 from refbank.protocol.manifests import Manifest
-from refbank.search import ExactIndex, search_indexes
+from refbank.search import ExactIndex, compile_kernels, search_indexes
+from refbank.vectors import VectorIds, Vectors
 
 _INDEX_VALUE_COUNT = 2**24  # 65,536 rows of 256 dimensions
 _MAX_INDEX_ROW_COUNT = 2**17
@@ -57,8 +59,8 @@ def _draw_sample(
         bank_ids = read_row_ids(store, head)[ids[len(vectors) :] - first_ids[-1]]
         bank_reader = VectorReader(store.blobs, store.history.get_table(), dimension)
         vectors = np.concatenate([vectors, bank_reader.read_vectors(bank_ids)])
+    compile_kernels()  # outside the timed searches
     index = ExactIndex.build(vectors, row_ids=ids)
-    index.search(vectors[:_QUERY_COUNT])  # loads the kernels and allocates their workspace
     blobs = [upload.blob for upload in uploads]
     key = (directory, head.digest if head else None)
     return _Sample(key, index, population_count, dict(zip(blobs, first_ids, strict=False)))
@@ -76,27 +78,49 @@ def _get_sample(
     return _cached_samples[0]
 
 
-def measure_pair_seconds(
+def _time_pairs(indexes: Sequence[ExactIndex], queries: Vectors, own_ids: VectorIds | None) -> float:
+    """`own_ids` are the queries' row IDs: a row that found itself would prune all others."""
+    started_at = time.thread_time()
+    search_indexes(indexes, queries, excluded_row_ids=own_ids)
+    pair_count = len(queries) * sum(index.row_count for index in indexes)
+    return (time.thread_time() - started_at) / pair_count
+
+
+def measure_stored_uploads(
     directory: Path,
     dimension: int,
     head: Manifest | None,
     uploads: Sequence[Leaf],
     measured_blobs: Sequence[str],
-) -> dict[str, float]:
+) -> list[float]:
     """Return, for each of `measured_blobs`, the CPU time of one row against one other row.
 
     `uploads` are all that await a merge into `head`, and include `measured_blobs`. A larger index
     prunes a larger share of its rows, so the result overestimates data that can be pruned.
     """
-    sample, pair_seconds = _get_sample(directory, dimension, head, uploads), {}
+    sample, pair_seconds = _get_sample(directory, dimension, head, uploads), []
     uploads_by_blob = {upload.blob: upload for upload in uploads}
     for blob in measured_blobs:
-        row_count = uploads_by_blob[blob].row_count
-        rows = np.random.default_rng().choice(row_count, min(row_count, _QUERY_COUNT), False)
-        queries = _open_uploads(directory, dimension, [uploads_by_blob[blob]])[0].read_vectors(rows)
-        # A row that finds itself in the sample would prune all others.
+        upload = uploads_by_blob[blob]
+        rows = np.random.default_rng().permutation(upload.row_count)[:_QUERY_COUNT]
+        queries = _open_uploads(directory, dimension, [upload])[0].read_vectors(rows)
         own_ids = rows + sample.first_ids[blob] if blob in sample.first_ids else None
-        started_at = time.thread_time()
-        search_indexes([sample.index], queries, excluded_row_ids=own_ids)
-        pair_seconds[blob] = (time.thread_time() - started_at) / len(rows) / sample.index.row_count
+        pair_seconds.append(_time_pairs([sample.index], queries, own_ids))
     return pair_seconds
+
+
+def measure_new_upload(
+    directory: Path,
+    dimension: int,
+    head: Manifest | None,
+    uploads: Sequence[Leaf],
+    shuffled_rows: Vectors,
+    row_count: int,
+) -> list[float]:
+    """Like `measure_stored_uploads`, for some of the `row_count` rows of one more upload."""
+    sample = _get_sample(directory, dimension, head, uploads)
+    sampled_fraction = (sample.index.row_count + 1) / (sample.population_count + 1)
+    rows = shuffled_rows[: math.ceil(sampled_fraction * row_count)]
+    ids = sample.population_count + np.arange(len(shuffled_rows))
+    indexes = [sample.index, ExactIndex.build(rows, row_ids=ids[: len(rows)])]
+    return [_time_pairs(indexes, shuffled_rows[:_QUERY_COUNT], ids[:_QUERY_COUNT])]

@@ -7,35 +7,43 @@ nothing. The constants are measured in journal/merge-cost.md.
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+import numpy as np
+from numpy.typing import NDArray
 
 from refbank.protocol.messages import PartType
 
+Seconds = NDArray[np.float64]
+
 _UNPRUNED_SECONDS_PER_VALUE = 4e-12  # of one pair, on one core
-_MIN_PAIR_VALUE_COUNT = 32  # the kernels pad shorter rows
-_FULL_BANK_PASS_COUNT = 2.5  # A full bank also rescores the rows that it evicts.
-_SELECTION_PASS_COUNT = 1.0
+_MIN_PAIR_VALUE_COUNT = 32  # The kernels pad shorter rows.
+# If the new rows exceed the free ones, the merge selects among them and rescores evicted rows.
+_BANK_PASS_COUNT, _SELECTION_PASS_COUNT = 2.5, 1.4
+_THREAD_EFFICIENCY = 0.85
 # Reading, indexing and writing a row, which is partly serial.
 _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 20e-6, 0.35e-6, 3
 
 
-@dataclass(frozen=True)
-class MergeSize:
-    part_type: PartType
-    bank_row_count: int
-    new_row_count: int  # of all contributions in the merge
-    thread_count: int
+def estimate_merge_seconds(
+    part_type: PartType,
+    bank_row_count: int,
+    row_counts: NDArray[np.int64],
+    pair_seconds: Seconds,
+    thread_count: int,
+) -> Seconds:
+    """Return each upload's share of the duration of a merge of all of them.
 
-    def estimate_row_seconds(self, pair_seconds: float | None) -> float:
-        """Return one new row's share of the merge's duration. None stands for the worst case."""
-        dimension, capacity = self.part_type.dimension, self.part_type.capacity
-        if pair_seconds is None:
-            pair_seconds = _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
-        is_full = self.bank_row_count + self.new_row_count > capacity
-        pair_count = self.bank_row_count * (_FULL_BANK_PASS_COUNT if is_full else 1.0)
-        pair_count += _SELECTION_PASS_COUNT * min(self.new_row_count, capacity)
-        row_seconds = _ROW_SECONDS + _ROW_SECONDS_PER_VALUE * dimension
-        return (
-            row_seconds / min(self.thread_count, _MAX_ROW_THREAD_COUNT)
-            + pair_count * pair_seconds / self.thread_count
-        )
+    `pair_seconds` holds each upload's sampled CPU time for one pair, or NaN for the worst case.
+    """
+    dimension, capacity, new_count = part_type.dimension, part_type.capacity, int(row_counts.sum())
+    worst_seconds = _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
+    pair_count: float = bank_row_count + new_count
+    if pair_count > capacity:
+        pair_count = _BANK_PASS_COUNT * bank_row_count
+        pair_count += _SELECTION_PASS_COUNT * min(new_count, capacity)
+    search_seconds = pair_count * np.nan_to_num(pair_seconds, nan=worst_seconds)
+    row_seconds = _ROW_SECONDS + _ROW_SECONDS_PER_VALUE * dimension
+    seconds: Seconds = row_counts * (
+        row_seconds / min(thread_count, _MAX_ROW_THREAD_COUNT)
+        + search_seconds / (_THREAD_EFFICIENCY * thread_count)
+    )
+    return seconds

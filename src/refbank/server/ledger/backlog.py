@@ -2,24 +2,34 @@
 
 from __future__ import annotations
 
+import asyncio
+import functools
 import time
 from dataclasses import dataclass, field
 
-from refbank.errors import OverloadedError
+from refbank.errors import InvalidInputError, OverloadedError
 from refbank.protocol.messages import PartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.concurrency import SingleFlight
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.backlog_limits import (
+    MAX_UPLOAD_SECONDS,
+    MergeContext,
+    PendingUpload,
+    PendingUploads,
+    Verdict,
+)
+from refbank.server.ledger.merge_costs import MergeCosts
 from refbank.server.ledger.tail import Tail
+from refbank.server.merging.workers import WorkerPool
 from refbank.storage.metadata import Record
+from refbank.vectors import Vectors
 
 POLL_INTERVAL_SECONDS = 0.5
 _IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
 _MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
-# An acknowledgement starts a 15-minute clock. These limits leave room for one failed merge.
-_MAX_MERGE_SECONDS = 300.0
-_MAX_PENDING_SECONDS = 400.0
-_UNMEASURED_MAX_BYTES = 3 * 2**30
-_MAX_PENDING_COUNT = 5000
+_EMPTY_TAIL = Tail()
 
 
 @dataclass
@@ -33,7 +43,6 @@ class PendingWork:
     tail: Tail = field(default_factory=Tail)
     tail_revision: int = 0
     tail_read_at: float = 0.0
-    admitted_row_count: int = 0  # by this node since `tail` was read
     retry_seconds: float = 0.0  # the delay after this node's last failed merge
     retry_at: float = 0.0
     lease: Record | None = None
@@ -41,10 +50,14 @@ class PendingWork:
 
 
 class Backlog:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, merge_thread_count: int) -> None:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
         self._idle_poll_due_at = 0.0
+        self._thread_count = merge_thread_count
+        self._costs: dict[str, MergeCosts] = {}
+        self._samplings = SingleFlight()
+        self.workers = WorkerPool()  # not that of the merges, which would delay admission
 
     async def poll_backlog(self) -> None:
         store, now, own = self._coordinator.store, time.monotonic(), self._coordinator.peers.member
@@ -74,34 +87,84 @@ class Backlog:
             is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
             if work.tail_revision != revision and is_due:
                 records = (await store.read_cached([keys.format_entry_prefix(name)])).records
-                work.tail, work.admitted_row_count = Tail.decode(records, name), 0
+                work.tail = Tail.decode(records, name)
                 work.tail_revision, work.tail_read_at = revision, now
             pending[name] = work
         self.pending = pending
 
-    def admit_rows(self, part_type: PartType, row_count: int) -> None:
-        self.check_admission(part_type, row_count)
-        if work := self.pending.get(part_type.name):
-            work.admitted_row_count += row_count
+    def _get_costs(self, name: str) -> MergeCosts:
+        head, costs, work = self._catalog.heads.get(name), self._costs.get(name), self._get_work(name)
+        if costs is None or costs.head != head:
+            costs = self._costs[name] = MergeCosts(head)
+        costs.update_tail(work.tail if work else _EMPTY_TAIL, time.monotonic())
+        return costs
 
-    def check_admission(self, part_type: PartType, row_count: int) -> None:
-        """Raise OverloadedError if more input could make a publication miss its deadline."""
-        if (work := self.pending.get(part_type.name)) is None:
+    def _get_work(self, name: str) -> PendingWork | None:
+        """Return the pending work, unless a commit has ended it since the last poll."""
+        head, work = self._catalog.heads.get(name), self.pending.get(name)
+        return work if work and work.head_version == (head.version if head else 0) else None
+
+    def _create_context(self, part_type: PartType) -> MergeContext:
+        head, work = self._catalog.heads.get(part_type.name), self._get_work(part_type.name)
+        return MergeContext(
+            part_type,
+            head.row_count if head else 0,
+            self._thread_count,
+            head.merge_slowdown if head else 1.0,
+            time.monotonic() - work.first_seen_at if work else 0.0,
+        )
+
+    def estimate_seconds(self, part_type: PartType, tail: Tail) -> list[float]:
+        """Return the share of each of `tail`'s contributions in the duration of their merge."""
+        uploads = PendingUploads(self._get_costs(part_type.name).list_tail_uploads(tail))
+        seconds: list[float] = uploads.estimate_seconds(self._create_context(part_type)).tolist()
+        return seconds
+
+    def _decide_admission(self, archive: Archive, upload: PendingUpload) -> Verdict:
+        if archive.name not in self.pending:
             self._idle_poll_due_at = 0.0
-            return
-        head = self._catalog.heads.get(part_type.name)
-        if head is not None and head.merge_rows_per_second is not None:
-            max_row_count = int(head.merge_rows_per_second * _MAX_MERGE_SECONDS)
-        else:
-            max_row_count = _UNMEASURED_MAX_BYTES // (4 * part_type.dimension)
-        pending_row_count = work.tail.row_count + work.admitted_row_count
-        pending_seconds = time.monotonic() - work.first_seen_at
-        if (
-            pending_row_count + row_count > max_row_count
-            or len(work.tail.contributions) >= _MAX_PENDING_COUNT
-            or pending_seconds > _MAX_PENDING_SECONDS
-        ):
-            raise OverloadedError(
-                f"part_type={part_type.name!r} has a merge backlog of {pending_row_count} rows "
-                f"(limit {max_row_count}), pending for {pending_seconds:.0f} s; retry later"
+        uploads = self._get_costs(archive.name).get_uploads()
+        verdict = uploads.decide_admission(upload, self._create_context(archive.part_type))
+        if verdict.should_sample or verdict.needs_sample:
+            self._samplings.start_task(
+                f"sampling of {archive.name}", functools.partial(self._sample_tail, archive)
             )
+        return verdict
+
+    async def _sample_tail(self, archive: Archive) -> None:
+        await self._get_costs(archive.name).sample_tail(archive, self.workers)
+
+    def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
+        """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
+        verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
+        if verdict.refusal and not verdict.needs_sample:
+            raise _create_refusal(archive.name, verdict)
+
+    async def admit_upload(
+        self, archive: Archive, station_id: str, contribution_id: str, vectors: Vectors
+    ) -> None:
+        """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
+        name, upload = archive.name, PendingUpload(station_id, len(vectors))
+        self._get_costs(name).release_upload(contribution_id)  # of an attempt that failed
+        if (verdict := self._decide_admission(archive, upload)).needs_sample:
+            await asyncio.shield(self._samplings.tasks[f"sampling of {name}"])
+            verdict = self._decide_admission(archive, upload)
+        if verdict.needs_sample:
+            costs = self._get_costs(name)
+            upload = await costs.sample_candidate(archive, self.workers, upload, vectors)
+            verdict = self._decide_admission(archive, upload)
+            if verdict.own_seconds > MAX_UPLOAD_SECONDS:
+                raise InvalidInputError(
+                    f"merging the {len(vectors)} rows of vectors into part_type={name!r} would "
+                    f"take about {verdict.own_seconds:.0f} s; the limit of one contribution is "
+                    f"{MAX_UPLOAD_SECONDS:.0f} s, so check the features or split it"
+                )
+        if verdict.refusal:
+            raise _create_refusal(name, verdict)
+        self._get_costs(name).reserve_upload(contribution_id, upload, time.monotonic())
+
+
+def _create_refusal(name: str, verdict: Verdict) -> OverloadedError:
+    return OverloadedError(
+        f"the merge backlog of part_type={name!r} would have {verdict.refusal}; retry later"
+    )

@@ -14,9 +14,9 @@ import secrets
 from refbank.errors import UnavailableError
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.merging.decisions import create_lease_transaction
 from refbank.storage.metadata import Record
 
-LEASE_SECONDS = 7.0
 _RENEWAL_INTERVAL_SECONDS = 1.5
 
 
@@ -24,26 +24,16 @@ class LeaseLostError(UnavailableError):
     """Another node has taken over the merge."""
 
 
-def get_holder_id(lease: Record) -> str:
-    return lease.value.decode().partition("/")[0]
-
-
 class Lease:
     def __init__(self, coordinator: Coordinator, part_type: str) -> None:
-        self._coordinator = coordinator
-        self.owned_keys = (keys.LEASES + part_type, keys.HOLDS + part_type)
-        token = f"{coordinator.peers.member.node_id}/{secrets.token_hex(8)}".encode()
-        self.condition = {self.owned_keys[0]: token}
+        self._coordinator, self._part_type = coordinator, part_type
+        self._owned_keys = (keys.LEASES + part_type, keys.HOLDS + part_type)
+        self.token = f"{coordinator.peers.member.node_id}/{secrets.token_hex(8)}".encode()
+        self.condition = {keys.LEASES + part_type: self.token}
 
     async def acquire(self, replaced: Record | None) -> bool:
-        """Take the lease if it is still `replaced`, and end the previous holder's hold."""
-        lease_key, hold_key = self.owned_keys
-        result = await self._coordinator.transact(
-            conditions={lease_key: replaced.revision if replaced else 0},
-            puts=self.condition,
-            deletes=[hold_key],
-        )
-        return result.succeeded
+        transaction = create_lease_transaction(self._part_type, self.token, replaced)
+        return (await self._coordinator.transact(**vars(transaction))).succeeded
 
     async def renew_until_lost(self) -> None:
         while True:
@@ -57,4 +47,4 @@ class Lease:
 
     async def release(self) -> None:
         with contextlib.suppress(UnavailableError):
-            await self._coordinator.transact(conditions=self.condition, deletes=self.owned_keys)
+            await self._coordinator.transact(conditions=self.condition, deletes=self._owned_keys)

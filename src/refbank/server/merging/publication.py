@@ -2,21 +2,24 @@
 
 from __future__ import annotations
 
+import asyncio
 import logging
 import time
-from dataclasses import dataclass
-
-import msgspec
+from collections import defaultdict
+from dataclasses import dataclass, replace
 
 from refbank.banks.compaction import Compaction
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.backlog import Backlog
 from refbank.server.ledger.tail import Tail
+from refbank.server.merging import decisions
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.merging.workers import WorkerPool
@@ -24,11 +27,7 @@ from refbank.server.scoring.placement import Placement
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
-# Acknowledgements are held once the last round was short, or the version has taken too long.
-_SHORT_ROUND_SECONDS = 5.0
-_MAX_UNHELD_ROUND_COUNT = 3
-_MAX_UNHELD_SECONDS = 150.0
-_MIN_MEASURED_SECONDS = 20.0
+_RETRACTION_POLL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -43,9 +42,9 @@ class MergeServices:
 
 
 class Publication:
-    def __init__(self, services: MergeServices, archive: Archive, lease: Lease) -> None:
+    def __init__(self, services: MergeServices, archive: Archive, lease: Lease, backlog: Backlog) -> None:
         self._services, self._archive, self._lease = services, archive, lease
-        self._name = archive.name
+        self._name, self._backlog = archive.name, backlog
         self._head_key, self._pending_key = keys.HEADS + self._name, keys.PENDING + self._name
         self._head: Head | None = None
         self._version = 0  # the number that it publishes
@@ -94,27 +93,70 @@ class Publication:
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         self.compaction = self._archive.compaction.get_stored(self._draft)
-        round_count = 0
+        progress = decisions.Progress(started_at, started_at)
         while True:
-            round_started_at, round_count = time.monotonic(), round_count + 1
-            draft = await self._merge_tail(Tail.decode(seen.records, self._name))
-            self._log_step("built a draft")
-            trigger_failpoint("publish-after-merge")
-            # Shipping a draft is wasted if much more input has already arrived.
-            latest = Tail.decode((await self._read_tail(hold=False)).records, self._name)
-            if latest.subtract(self._merged).row_count <= draft.row_count / 8:
-                reset_keys = await self._distribute_draft(draft)
-                if await self._commit_draft(draft, seen, reset_keys, time.monotonic() - started_at):
-                    return
-            now = time.monotonic()
-            seen = await self._read_tail(
-                hold=now - round_started_at < _SHORT_ROUND_SECONDS
-                or now - started_at > _MAX_UNHELD_SECONDS
-                or round_count >= _MAX_UNHELD_ROUND_COUNT
-            )
+            progress, hold = replace(progress, round_started_at=time.monotonic()), False
+            draft = await self._run_round(Tail.decode(seen.records, self._name), progress)
+            if draft is None:
+                self._log_step("cancelled a merge of retracted contributions")
+                progress = replace(progress, restart_count=progress.restart_count + 1)
+            else:
+                self._log_step("built a draft")
+                trigger_failpoint("publish-after-merge")
+                unmerged = await self._read_unmerged()
+                if decisions.should_distribute(draft.row_count, unmerged.row_count):
+                    reset_keys = await self._distribute_draft(draft)
+                    elapsed_seconds = time.monotonic() - started_at
+                    if await self._commit_draft(draft, seen, reset_keys, elapsed_seconds):
+                        return
+                    unmerged = await self._read_unmerged()
+                progress = replace(progress, round_count=progress.round_count + 1)
+                station_seconds = self._estimate_largest_station(unmerged)
+                hold = decisions.should_hold(progress, station_seconds, time.monotonic())
+            seen = await self._read_tail(hold=hold)
             trigger_failpoint("publish-before-retry")
             if decode_head(seen.records, self._name) != self._head:
                 raise LeaseLostError(f"the head of part_type={self._name!r} changed in the merge")
+
+    async def _read_unmerged(self) -> Tail:
+        records = (await self._read_tail(hold=False)).records
+        return Tail.decode(records, self._name).subtract(self._merged)
+
+    def _estimate_seconds(self, tail: Tail) -> list[tuple[Receipt, float]]:
+        """Return the estimated merge time of each contribution that `tail` does not retract."""
+        estimates = self._backlog.estimate_seconds(self._archive.part_type, tail)
+        retracted_ids = tail.retracted_ids
+        return [
+            (contribution.receipt, seconds)
+            for contribution, seconds in zip(tail.contributions, estimates, strict=True)
+            if contribution.receipt.contribution_id not in retracted_ids
+        ]
+
+    def _estimate_largest_station(self, tail: Tail) -> float:
+        station_seconds: defaultdict[str, float] = defaultdict(float)
+        for receipt, seconds in self._estimate_seconds(tail):
+            station_seconds[receipt.station_id] += seconds
+        return max(station_seconds.values(), default=0.0)
+
+    async def _run_round(self, tail: Tail, progress: decisions.Progress) -> Manifest | None:
+        """Return a draft that lists `tail`, or None if retractions have outdated the merge."""
+        new, retracted_ids = tail.subtract(self._merged), set[str]()
+        merge = asyncio.create_task(self._merge_tail(tail))
+        try:
+            while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
+                work, previous_ids = self._backlog.pending.get(self._name), retracted_ids
+                retracted_ids = {c.receipt.contribution_id for c in new.contributions}
+                retracted_ids &= work.tail.retracted_ids if work else set()
+                # A burst of retractions causes one restart, after its end.
+                if retracted_ids and retracted_ids == previous_ids:
+                    estimates = self._estimate_seconds(new)
+                    saved = sum(s for r, s in estimates if r.contribution_id in retracted_ids)
+                    kept = sum(s for r, s in estimates if r.contribution_id not in retracted_ids)
+                    if decisions.should_restart(progress, saved, kept, time.monotonic()):
+                        return None
+            return merge.result()
+        finally:
+            merge.cancel()  # kills its workers, also those on other nodes
 
     async def _merge_tail(self, tail: Tail) -> Manifest:
         new = tail.subtract(self._merged)
@@ -188,14 +230,8 @@ class Publication:
         reset_keys: list[str],
         elapsed_seconds: float,
     ) -> bool:
-        """Swap the head if the lease, the head, the tail and `reset_keys` are as in `seen`."""
-        rate = self._head.merge_rows_per_second if self._head else None
-        measured_rate = self._merged.row_count / elapsed_seconds
-        # A small merge is mostly fixed cost, so it can show only that the capacity is higher.
-        if elapsed_seconds > _MIN_MEASURED_SECONDS and self._merged.row_count > 20_000:
-            rate = measured_rate
-        elif rate is not None:
-            rate = max(rate, measured_rate)
+        estimates = self._backlog.estimate_seconds(self._archive.part_type, self._merged)
+        slowdown = self._head.merge_slowdown if self._head else 1.0
         head = Head(
             version=draft.version,
             digest=draft.digest,
@@ -203,16 +239,15 @@ class Publication:
             row_count=draft.row_count,
             coverage_radius=draft.coverage_radius,
             published_at=time.time(),
-            merge_rows_per_second=rate,
+            merge_slowdown=decisions.compute_slowdown(slowdown, elapsed_seconds, sum(estimates)),
         )
-        checked_keys = (self._head_key, self._pending_key, *reset_keys)
-        revisions = {key: seen.get_revision(key) for key in checked_keys}
+        transaction = decisions.create_commit_transaction(
+            self._name, head, self._lease.token, seen, reset_keys
+        )
+        replicas = self._services.placement.get_replicas(self._name)
         self.is_committing = True
         result = await self._services.coordinator.write_catalog(
-            {**self._lease.condition, **revisions},
-            {self._head_key: msgspec.json.encode(head)},
-            [keys.format_tail_prefix(self._name), self._pending_key, *self._lease.owned_keys],
-            {*self._archive.list_group(), *self._services.placement.get_replicas(self._name)},
+            **vars(transaction), recipients={*self._archive.list_group(), *replicas}
         )
         self.is_committing = False
         if result.succeeded:

@@ -7,28 +7,17 @@ import functools
 import time
 
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.messages import PartType
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import Backlog, PendingWork
-from refbank.server.merging.leases import LEASE_SECONDS, Lease, get_holder_id
+from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
+from refbank.server.merging.leases import Lease
 from refbank.server.merging.publication import MergeServices, Publication
 
-_BATCH_BYTES_PER_SECOND = 4 * 2**20
-_MAX_BATCH_SECONDS = 60.0
-_RANK_DELAY_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
-
-
-def compute_start_time(work: PendingWork, part_type: PartType) -> float:
-    """Return when to merge: after a pause in the uploads, or a wait that grows with their size."""
-    pending_bytes = 4 * part_type.dimension * work.tail.row_count
-    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
-    quiet_seconds = min(batch_seconds / 4, 3.0)
-    return min(work.first_seen_at + batch_seconds, work.changed_at + quiet_seconds)
 
 
 class MergeScheduler:
@@ -41,23 +30,20 @@ class MergeScheduler:
         self._merges = SingleFlight()
 
     def _should_start(self, name: str, work: PendingWork) -> bool:
-        """The preferred node starts first, since its worker has the bank cached."""
-        own, part_type = self._peers.member, self._catalog.part_types[name]
+        part_type = self._catalog.part_types[name]
         group = self._catalog.list_group(part_type.group)
-        candidates = rank_members(self._peers.list_writable(group), name)
-        has_majority = 2 * len(candidates) > len(group)
-        if own not in candidates or not has_majority or self._services.workers.is_full:
-            return False
-        if time.monotonic() < work.retry_at:
-            return False
-        delay_seconds = _RANK_DELAY_SECONDS * candidates.index(own)
-        if work.lease is None:
-            start_at = max(compute_start_time(work, part_type), work.lease_changed_at)
-        elif get_holder_id(work.lease) == own.node_id:
-            return True  # left by a merge of this node that has ended
-        else:
-            start_at = work.lease_changed_at + LEASE_SECONDS
-        return time.monotonic() >= start_at + delay_seconds
+        pending_bytes = 4 * part_type.dimension * work.tail.row_count
+        view = LeaseView(
+            node_id=self._peers.member.node_id,
+            candidate_ids=[m.node_id for m in rank_members(self._peers.list_writable(group), name)],
+            group_size=len(group),
+            has_free_worker=not self._services.workers.is_full,
+            retry_at=work.retry_at,
+            batch_end_at=compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at),
+            lease=work.lease,
+            lease_changed_at=work.lease_changed_at,
+        )
+        return should_take_lease(view, time.monotonic())
 
     async def start_merges(self) -> None:
         await self._backlog.poll_backlog()
@@ -74,7 +60,7 @@ class MergeScheduler:
         if not await lease.acquire(work.lease):
             return
         trigger_failpoint("publish-after-lease")
-        publication = Publication(self._services, archive, lease)
+        publication = Publication(self._services, archive, lease, self._backlog)
         merge = asyncio.create_task(publication.publish_version())
         renewal = asyncio.create_task(lease.renew_until_lost())
         try:

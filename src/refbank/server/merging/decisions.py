@@ -1,0 +1,163 @@
+"""When a node takes a merge lease, restarts a round, holds acknowledgements and commits.
+
+These are functions of state and time without I/O. Times are on the deciding node's monotonic clock.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Head
+from refbank.storage.metadata import Record, TransactionResult
+
+LEASE_SECONDS = 7.0
+_RANK_DELAY_SECONDS = 2.0
+_BATCH_BYTES_PER_SECOND = 4 * 2**20
+_MAX_BATCH_SECONDS = 60.0
+
+_SHORT_ROUND_SECONDS = 5.0
+_MAX_UNHELD_ROUND_COUNT = 3
+_MAX_UNHELD_SECONDS = 150.0
+_MAX_HELD_STATION_SECONDS = 30.0
+
+_RESTART_SECONDS = 10.0  # to start a worker and load the bank
+_MAX_REPEATED_SECONDS = 60.0
+_MAX_UNPROFITABLE_RESTART_COUNT = 3
+
+_MIN_MEASURED_SECONDS = 20.0
+_FIXED_MERGE_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """The arguments of `MetadataStore.transact`."""
+
+    conditions: Mapping[str, int | bytes]
+    puts: Mapping[str, bytes]
+    deletes: Sequence[str]
+
+
+# The lease
+
+
+@dataclass(frozen=True)
+class LeaseView:
+    """What a node has observed of one part type with pending work."""
+
+    node_id: str
+    candidate_ids: Sequence[str]  # the group's writable nodes, the preferred merger first
+    group_size: int
+    has_free_worker: bool
+    retry_at: float  # after this node's last failed merge
+    batch_end_at: float
+    lease: Record | None
+    lease_changed_at: float  # when this node first saw the lease's revision, or its absence
+
+
+def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: float) -> float:
+    """Return when to merge: after a pause in the uploads, or a wait that grows with their size."""
+    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
+    quiet_seconds = min(batch_seconds / 4, 3.0)
+    return min(first_seen_at + batch_seconds, changed_at + quiet_seconds)
+
+
+def should_take_lease(view: LeaseView, now: float) -> bool:
+    """The preferred node starts first, since its worker has the bank cached."""
+    has_majority = 2 * len(view.candidate_ids) > view.group_size
+    if view.node_id not in view.candidate_ids or not has_majority:
+        return False
+    if not view.has_free_worker or now < view.retry_at:
+        return False
+    if view.lease is None:
+        start_at = max(view.batch_end_at, view.lease_changed_at)
+    elif view.lease.value.decode().partition("/")[0] == view.node_id:
+        return True  # left by a merge of this node that has ended
+    else:
+        start_at = view.lease_changed_at + LEASE_SECONDS
+    return now >= start_at + _RANK_DELAY_SECONDS * view.candidate_ids.index(view.node_id)
+
+
+def create_lease_transaction(part_type: str, token: bytes, replaced: Record | None) -> Transaction:
+    """Take the lease if it is still `replaced`, and end the previous holder's hold."""
+    key = keys.LEASES + part_type
+    conditions = {key: replaced.revision if replaced else 0}
+    return Transaction(conditions, {key: token}, [keys.HOLDS + part_type])
+
+
+# The rounds of one version
+
+
+@dataclass(frozen=True)
+class Progress:
+    """One version so far. A round merges the entries that its draft lacks."""
+
+    started_at: float
+    round_started_at: float
+    round_count: int = 0  # those that built a draft
+    restart_count: int = 0
+
+
+def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:
+    """Shipping a draft is wasted if much more input has already arrived."""
+    return unmerged_row_count <= draft_row_count / 8
+
+
+def should_hold(progress: Progress, largest_station_seconds: float, now: float) -> bool:
+    """Return whether the next round stops acknowledgements, so that its commit cannot fail.
+
+    Without a hold, steady uploads would fail every commit. `largest_station_seconds` is the largest
+    estimated merge time of one station's unmerged uploads. Other stations and retractions must not
+    wait for that, and admission limits how often it can be long.
+    """
+    return largest_station_seconds <= _MAX_HELD_STATION_SECONDS and (
+        now - progress.round_started_at < _SHORT_ROUND_SECONDS
+        or now - progress.started_at > _MAX_UNHELD_SECONDS
+        or progress.round_count >= _MAX_UNHELD_ROUND_COUNT
+    )
+
+
+def should_restart(
+    progress: Progress, retracted_seconds: float, kept_seconds: float, now: float
+) -> bool:
+    """Return whether to cancel the running round, given the estimates of its contributions.
+
+    `retracted_seconds` belongs to those that were retracted since it began. A restart either saves
+    more than it loses, or is one of a few that repeat little work and so protect against a low
+    estimate. No stream of retractions can therefore delay a version by more than a constant.
+    """
+    if retracted_seconds >= now - progress.round_started_at + _RESTART_SECONDS:
+        return True
+    return (
+        retracted_seconds > 0
+        and kept_seconds <= min(retracted_seconds, _MAX_REPEATED_SECONDS)
+        and progress.restart_count < _MAX_UNPROFITABLE_RESTART_COUNT
+    )
+
+
+def compute_slowdown(previous: float, elapsed_seconds: float, estimated_seconds: float) -> float:
+    """Return how many times longer than estimated merges take, as on busy or slow nodes."""
+    if elapsed_seconds < _MIN_MEASURED_SECONDS:  # It shows only that no fixed cost is large.
+        return min(previous, max(elapsed_seconds / max(estimated_seconds, 1e-3), 1.0))
+    return max(elapsed_seconds / max(estimated_seconds, _FIXED_MERGE_SECONDS), 1.0)
+
+
+def create_commit_transaction(
+    part_type: str, head: Head, token: bytes, seen: TransactionResult, reset_keys: Sequence[str]
+) -> Transaction:
+    """Swap the head and delete the tail, unless anything has changed since the read `seen`.
+
+    The draft lists the tail of `seen`, and each append rewrites the pending key. `reset_keys` are
+    those of the majority that stored the draft.
+    """
+    head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
+    lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type
+    revisions = {key: seen.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
+    return Transaction(
+        {lease_key: token, **revisions},
+        {head_key: msgspec.json.encode(head)},
+        [keys.format_tail_prefix(part_type), pending_key, lease_key, hold_key],
+    )

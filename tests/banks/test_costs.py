@@ -42,7 +42,7 @@ def test_a_new_contribution_that_is_already_retracted_is_not_merged(
         assert head.retraction_gap == pytest.approx(expected_gap, rel=1e-5)
 
 
-def test_the_cost_sample_holds_bank_rows_and_uploads_and_no_row_finds_itself(
+def test_the_cost_sample_searches_bank_rows_and_uploads_apart_and_no_row_finds_itself(
     publisher, monkeypatch
 ):
     publisher.publish_random_rows(80)
@@ -50,7 +50,8 @@ def test_the_cost_sample_holds_bank_rows_and_uploads_and_no_row_finds_itself(
 
     def record_search(indexes, queries, **options):
         distances, _ = search_indexes(indexes, queries, **options)
-        searches.append((indexes[0].row_count, len(queries), distances.min() > 0))
+        assert distances.min() > 0
+        searches.append((sum(index.row_count for index in indexes), len(queries)))
 
     monkeypatch.setattr(cost_sampling, "search_indexes", record_search)
     monkeypatch.setattr(cost_sampling.time, "thread_time", itertools.count().__next__)
@@ -63,14 +64,13 @@ def test_the_cost_sample_holds_bank_rows_and_uploads_and_no_row_finds_itself(
             publisher.store.directory, 8, publisher.head, uploads, [contribution.blob]
         )
     # The second upload is too small to redraw the sample.
-    assert searches == [(100, 20, True), (100, 10, True), (140, 30, True)]
+    assert searches == [(80, 20), (20, 20), (80, 10), (20, 10), (80, 30), (60, 30)]
     assert pair_seconds == [pytest.approx(1 / 30 / 140)]
 
     rows = publisher.rng.standard_normal((10, 8), np.float32)
     for head, stored, row_count in (publisher.head, uploads, 150), (None, [], 10):
         arguments = (publisher.store.directory, 8, head, stored, rows, len(rows))
         assert cost_sampling.measure_new_upload(*arguments) == [pytest.approx(1 / 10 / row_count)]
-        assert searches[-1][1:] == (10, True)
 
 
 def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(

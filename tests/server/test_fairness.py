@@ -1,9 +1,8 @@
-"""720 full-budget uploads to one part type take neither all workers nor another's admission."""
+"""A flood of uploads to one part type takes neither all workers nor, once refused, the network."""
 
 import asyncio
 import os
 import socket
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -12,10 +11,9 @@ import uvloop
 from refbank import AsyncClient
 from refbank.client.connection import Connection
 from refbank.errors import ConflictError, OverloadedError
-from refbank.server.ledger.backlog import Backlog, PendingWork
 from refbank.server.merging.workers import WorkerPool
 
-STATION_COUNT, ROW_COUNT = 720, 16_384
+STATION_COUNT = 720
 
 
 def test_a_part_type_is_merged_while_all_tasks_of_another_are_blocked(tmp_path):
@@ -40,28 +38,6 @@ def test_a_part_type_is_merged_while_all_tasks_of_another_are_blocked(tmp_path):
             await pool.stop_idle_workers(0)
 
     uvloop.run(run_tasks())
-
-
-def count_admitted_uploads(backlog, name):
-    for count in range(STATION_COUNT):
-        try:
-            backlog.admit_rows(SimpleNamespace(name=name, dimension=256), ROW_COUNT)
-        except OverloadedError:
-            return count
-    return STATION_COUNT
-
-
-@pytest.mark.parametrize(
-    ("rows_per_second", "expected_count"), [(None, 192), (ROW_COUNT / 10, 30), (10**6, 720)]
-)
-def test_each_part_type_admits_five_minutes_of_its_own_merge_rate(rows_per_second, expected_count):
-    head = SimpleNamespace(merge_rows_per_second=rows_per_second)
-    names = ["flood", "other", "stalled"]
-    backlog = Backlog(SimpleNamespace(catalog=SimpleNamespace(heads=dict.fromkeys(names, head))))
-    backlog.pending = {name: PendingWork(1) for name in names}
-    backlog.pending["stalled"].first_seen_at -= 600
-    counts = [count_admitted_uploads(backlog, name) for name in names]
-    assert counts == [expected_count, expected_count, 0]
 
 
 def test_a_refused_upload_is_resent_only_when_the_backlog_has_room(monkeypatch):

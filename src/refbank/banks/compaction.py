@@ -11,6 +11,7 @@ from refbank.protocol.manifests import Manifest, ShardLayout
 # Measured in journal/banks-compaction.md.
 MAX_CHANGED_FRACTION = 0.2  # of a shard's base; above it, the shard is indexed again
 MAX_IMBALANCE = 1.5  # the largest shard's row count over the mean
+MAX_DELTA_FRACTION = 0.25  # a draft that changes more of the bank writes its own new bases
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,14 @@ def needs_new_base(shard: ShardLayout) -> bool:
 
 def needs_compaction(manifest: Manifest) -> bool:
     return needs_new_router(manifest) or any(map(needs_new_base, manifest.shards))
+
+
+def list_due_shards(manifest: Manifest) -> dict[int, int]:
+    """Return the shards that a compaction rewrites, with their expected row counts."""
+    if needs_new_router(manifest):
+        shard_count = len(manifest.shards)
+        return dict.fromkeys(range(shard_count), manifest.row_count // shard_count)
+    return {i: shard.row_count for i, shard in enumerate(manifest.shards) if needs_new_base(shard)}
 
 
 def _list_bases(manifest: Manifest) -> list[str]:

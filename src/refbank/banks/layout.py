@@ -9,7 +9,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from refbank.banks.compaction import BankLayout, Compaction, needs_new_base, needs_new_router
+from refbank.banks.compaction import (
+    MAX_DELTA_FRACTION,
+    BankLayout,
+    Compaction,
+    needs_new_base,
+    needs_new_router,
+)
 from refbank.banks.disk_space import check_spare_space
 from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.row_changes import subtract_ids
@@ -33,7 +39,6 @@ from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
 MAX_DELTA_COUNT = 32  # above it, a shard's deltas are combined into one
-MAX_DELTA_FRACTION = 0.25  # a draft that changes more of the bank writes its own new bases
 
 _ASSIGNMENT_ROW_COUNT = 2**16
 _SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions

@@ -234,7 +234,7 @@ class _Repair:
         """Insert the first of each group of equal hashes. A collision only postpones the others."""
         bank = self._bank
         batches = read_batches(bank.source, candidates.vector_ids)
-        hashes = np.concatenate([_hash_vectors(vectors) for _, vectors in batches])
+        hashes = np.concatenate([hash_vectors(vectors) for _, vectors in batches])
         inserted = candidates.select(np.sort(np.unique(hashes, return_index=True)[1]))
         bank.swap_members(inserted, np.empty(0, np.int64))
         bank.rescore_members(bank.members.find_slots(inserted.vector_ids), bank.indexes.epoch - 1)
@@ -306,7 +306,7 @@ def _order_endpoints(
     return evicted_ids, np.where(keeps_first, first_ids, second_ids)
 
 
-def _hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:
+def hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:
     """Return equal hashes for rows at distance 0. Adding 0.0 turns -0.0 into 0.0."""
     weights = np.random.default_rng(0).integers(1 << 63, size=vectors.shape[1], dtype=np.uint64)
     hashes: NDArray[np.uint64] = np.einsum("ij,j->i", (vectors + 0.0).view(np.uint32), weights)

@@ -93,7 +93,11 @@ class Backlog:
         self.pending = pending
 
     def _get_costs(self, name: str) -> MergeCosts:
-        head, costs, work = self._catalog.heads.get(name), self._costs.get(name), self._get_work(name)
+        head, costs, work = (
+            self._catalog.heads.get(name),
+            self._costs.get(name),
+            self._get_work(name),
+        )
         if costs is None or costs.head != head:
             costs = self._costs[name] = MergeCosts(head)
         costs.update_tail(work.tail if work else _EMPTY_TAIL, time.monotonic())

@@ -33,7 +33,9 @@ class MergeCosts:
 
     def list_tail_uploads(self, tail: Tail) -> list[PendingUpload]:
         return [
-            PendingUpload(r.station_id, r.row_count, self._pair_seconds.get(r.contribution_id, np.nan))
+            PendingUpload(
+                r.station_id, r.row_count, self._pair_seconds.get(r.contribution_id, np.nan)
+            )
             for r in (contribution.receipt for contribution in tail.contributions)
         ]
 
@@ -66,7 +68,9 @@ class MergeCosts:
     async def sample_tail(self, archive: Archive, workers: WorkerPool) -> None:
         """Measure the tail's unsampled uploads."""
         started_at, contributions = time.monotonic(), self._tail.contributions
-        unsampled = [c for c in contributions if c.receipt.contribution_id not in self._pair_seconds]
+        unsampled = [
+            c for c in contributions if c.receipt.contribution_id not in self._pair_seconds
+        ]
         if unsampled:
             blobs = [contribution.blob for contribution in unsampled]
             results = await self._run_sampler(archive, workers, "measure_stored_uploads", blobs)

@@ -7,10 +7,12 @@ import contextlib
 import logging
 import time
 
-from refbank.banks.compaction import Compaction, needs_compaction
+from refbank.banks.compaction import Compaction, list_due_shards, needs_compaction
+from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Problem
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
@@ -18,11 +20,13 @@ from refbank.server.concurrency import log_failure
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.prepared_compaction import CompactionRequest
+from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.workers import WorkerPool
 from refbank.server.scoring.placement import Placement
 
 # After a failure, as on a full disk, the compactor is idle this much longer than it worked.
 _RETRY_IDLE_RATIO = 3
+_POSTPONEMENT_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -31,23 +35,52 @@ class Compactor:
     """Needs no lease: if two nodes compact one version, one of the results is garbage."""
 
     def __init__(
-        self, coordinator: Coordinator, placement: Placement, archives: Archives, thread_count: int
+        self,
+        coordinator: Coordinator,
+        placement: Placement,
+        archives: Archives,
+        space: CompactionSpace,
+        thread_count: int,
     ) -> None:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._placement, self._archives = placement, archives
         self._thread_count = max(thread_count // 2, 1)  # leaves cores to a concurrent merge
         self.workers = WorkerPool()  # not that of the merges, which would wait for its worker
         self._compact_heads: dict[str, str] = {}  # the digests of heads that need no compaction
+        self._space = space
+        self._postponed: dict[str, tuple[float, str]] = {}  # the time of the retry, and the reason
+
+    def list_problems(self) -> list[Problem]:
+        return [
+            Problem(
+                "compaction_postponed",
+                name,
+                f"compaction of part_type={name!r} waits for disk space: {reason}. Scoring slows "
+                "until that disk has more space",
+            )
+            for name, (_, reason) in self._postponed.items()
+        ]
 
     async def compact_banks(self) -> None:
         """Compact, one at a time, the part types whose preferred merger is this node."""
         for name in self._archives.list_stored_names():
             started_at = time.monotonic()
+            if name in self._postponed and started_at < self._postponed[name][0]:
+                continue
             try:
                 await self._compact_bank(name)
+                self._postponed.pop(name, None)
+            except InsufficientSpaceError as error:
+                if name not in self._postponed:
+                    logger.warning("postponed the compaction of %s: %s", name, error)
+                idle_seconds = _RETRY_IDLE_RATIO * (time.monotonic() - started_at)
+                retry_at = time.monotonic() + max(idle_seconds, _POSTPONEMENT_SECONDS)
+                self._postponed[name] = retry_at, str(error)
             except Exception as error:
                 log_failure(f"compaction of {name}", error)
                 await asyncio.sleep(_RETRY_IDLE_RATIO * (time.monotonic() - started_at))
+            finally:
+                self._space.release_space(name, "compaction")
         await self.workers.stop_idle_workers()
 
     async def _compact_bank(self, name: str) -> None:
@@ -63,9 +96,16 @@ class Compactor:
         if not needs_compaction(manifest):
             self._compact_heads[name] = head.digest
         elif archive.compaction.get_stored(manifest) is None:
+            sizes = {
+                shard: estimate_base_bytes(row_count, manifest.dimension)
+                for shard, row_count in list_due_shards(manifest).items()
+            }
+            await self._space.reserve_space(archive, "compaction", sizes)
+            self._postponed.pop(name, None)
             await archive.catch_up(head)
             compaction = await self._write_compaction(archive, manifest)
             trigger_failpoint("compaction-before-distribution")
+            await self._renew_reservation(archive, compaction)
             await self._distribute_compaction(archive, compaction)
             seconds = round(time.monotonic() - started_at, 3)
             fields = {"part_type": name, "version": head.version, "seconds": seconds}
@@ -89,6 +129,20 @@ class Compactor:
             archive.compaction.is_being_written = False
         archive.compaction.reserve_blobs(compaction)
         return compaction
+
+    async def _renew_reservation(self, archive: Archive, compaction: Compaction) -> None:
+        """Uploads may have used the receivers' space while the bases were built."""
+        blobs = archive.store.blobs
+        try:
+            sizes = await asyncio.to_thread(
+                lambda: {
+                    i: blobs.get_path(s.base).stat().st_size for i, s in compaction.shards.items()
+                }
+            )
+            await self._space.reserve_space(archive, "compaction", sizes, is_written=True)
+        except OSError:
+            archive.compaction.discard_compaction(compaction)
+            raise
 
     async def _distribute_compaction(self, archive: Archive, compaction: Compaction) -> None:
         """This node stores it last, so that none of its merges waits for the transfers."""

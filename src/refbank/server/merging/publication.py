@@ -8,7 +8,8 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass, replace
 
-from refbank.banks.compaction import Compaction
+from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
+from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Receipt
@@ -20,6 +21,7 @@ from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.backlog import Backlog
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging import decisions
+from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.merging.workers import WorkerPool
@@ -38,11 +40,14 @@ class MergeServices:
     placement: Placement
     workers: WorkerPool
     tree_runner: TreeRunner
+    space: CompactionSpace
     thread_count: int
 
 
 class Publication:
-    def __init__(self, services: MergeServices, archive: Archive, lease: Lease, backlog: Backlog) -> None:
+    def __init__(
+        self, services: MergeServices, archive: Archive, lease: Lease, backlog: Backlog
+    ) -> None:
         self._services, self._archive, self._lease = services, archive, lease
         self._name, self._backlog = archive.name, backlog
         self._head_key, self._pending_key = keys.HEADS + self._name, keys.PENDING + self._name
@@ -176,6 +181,23 @@ class Publication:
         self._draft, self._merged = draft, tail
         return draft
 
+    async def _reserve_bases(self, new: Tail) -> bool:
+        """Return whether the draft may write new bases: its change is large, and they fit."""
+        base = self._draft
+        # Each new row can also evict one.
+        if base is None or not (
+            new.retractions or 2 * new.row_count > MAX_DELTA_FRACTION * base.row_count
+        ):
+            return False
+        row_count = min(base.row_count + new.row_count, base.capacity)
+        shard_bytes = estimate_base_bytes(row_count, base.dimension) // len(base.shards)
+        sizes = dict.fromkeys(range(len(base.shards)), shard_bytes)
+        try:
+            await self._services.space.reserve_space(self._archive, "merge", sizes)
+        except InsufficientSpaceError:  # The compactor reports it.
+            return False
+        return True
+
     async def _build_draft(self, new: Tail, *, recompute: bool) -> Manifest:
         archive, base, services = self._archive, self._draft, self._services
         task_outputs = []
@@ -191,6 +213,7 @@ class Publication:
                 )
         self._log_step("ran the merge tree", row_count=new.row_count)
         trigger_failpoint("publish-after-tree")
+        may_compact = await self._reserve_bases(new)
         draft: Manifest = await archive.fetcher.run_with_blobs(
             lambda: services.workers.run_function(
                 self._name,
@@ -206,6 +229,7 @@ class Publication:
                 services.thread_count,
                 recompute=recompute,
                 compaction=self.compaction,
+                may_compact=may_compact,
             )
         )
         return draft

@@ -77,6 +77,7 @@ class MergeScheduler:
             renewal.cancel()
             # One attempt, so that a compaction that fails a publication cannot fail the next one.
             archive.compaction.discard_compaction(publication.compaction)
+            self._services.space.release_space(name, "merge")
             await lease.release()
             if has_failed:
                 # The fault may be local. The delay grows until it leaves every other node a turn.

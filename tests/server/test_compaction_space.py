@@ -1,0 +1,91 @@
+"""A compaction waits for disk space on every node that would store it, and says so."""
+
+import itertools
+import os
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from refbank.banks.compaction import needs_compaction
+from refbank.server.merging.compaction_space import DiskReservations, SpaceRequest
+from refbank.testing import LocalCluster
+
+# Makes a node's processes see a nearly full disk while its data directory has this marker.
+SITE_MODULE = """
+import os, shutil
+read_usage = shutil.disk_usage
+def read_simulated_usage(path):
+    usage = read_usage(path)
+    is_full = os.path.exists(os.environ["FULL_DISK_MARKER"])
+    return usage._replace(total=10**9, free=10**8 if is_full else 10**9)
+shutil.disk_usage = read_simulated_usage
+"""
+
+
+def test_reservations_add_up_until_they_are_released_or_expire(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1000, free=500))
+    reservations = DiskReservations(tmp_path)
+
+    def try_reserve(name, byte_count, now=0.0):
+        request = SpaceRequest(writer="compaction", byte_count=byte_count)
+        return reservations.reserve_bytes(name, request, now) == ""
+
+    assert not try_reserve("door", 301)  # A fifth of the disk is left for uploads.
+    assert try_reserve("door", 300) and try_reserve("door", 200)
+    assert not try_reserve("hood", 101)
+    assert try_reserve("door", 0) and try_reserve("hood", 300)
+    assert not try_reserve("door", 1, now=60) and try_reserve("door", 300, now=3600)
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("full_index", [0, 1], ids=["builder", "scoring-node"])
+def test_versions_are_published_while_a_compaction_waits_for_space(tmp_path, full_index):
+    (tmp_path / "sitecustomize.py").write_text(SITE_MODULE)
+    (marker_path := tmp_path / f"full-{full_index}").touch()
+    python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    with LocalCluster(
+        tmp_path / "cluster",
+        1,
+        scoring_node_count=1,
+        environment=lambda index: {
+            "PYTHONPATH": python_path,
+            "FULL_DISK_MARKER": str(tmp_path / f"full-{index}"),
+        },
+    ) as cluster:
+        client, rng, sequences = (
+            cluster.create_client(),
+            np.random.default_rng(0),
+            itertools.count(),
+        )
+        client.create_part_type("door", 8, 100_000, shard_count=2)
+
+        def publish_rows(row_count):
+            rows = rng.standard_normal((row_count, 8), np.float32)
+            receipt = client.submit_contribution(
+                "door", rows, station_id="s1", sequence=next(sequences), skip_review=True
+            )
+            manifest = client.get_manifest("door", client.wait_until_published(receipt))
+            assert client.score_patches("door", rows).distances.max() == 0
+            return manifest
+
+        def list_bases(manifest):
+            return {shard.base for shard in manifest.shards}
+
+        def list_problems():
+            return [p for p in client.get_status().problems if p.kind == "compaction_postponed"]
+
+        first_bases = list_bases(publish_rows(1000))
+        manifest = publish_rows(1000)  # With space, this merge would write new bases itself.
+        assert list_bases(manifest) == first_bases and needs_compaction(manifest)
+        while not (problems := list_problems()):
+            time.sleep(0.2)
+        assert problems[0].subject == "door"
+        assert f"on node-{full_index}, the disk has 100 MB free" in problems[0].message
+        assert list_bases(publish_rows(10)) == first_bases
+
+        marker_path.unlink()
+        while list_bases(publish_rows(1)) & first_bases:
+            pass
+        assert list_problems() == []

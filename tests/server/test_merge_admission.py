@@ -1,0 +1,122 @@
+"""Admission keeps a merge within the publication deadline, whatever the data."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import numpy as np
+import pytest
+
+from refbank.errors import InvalidInputError, OverloadedError
+from refbank.server.ledger.backlog import Backlog
+from refbank.server.ledger.backlog_limits import MergeContext, PendingUpload, PendingUploads
+
+PART_TYPE = SimpleNamespace(name="p", dimension=256, capacity=2_000_000)
+EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2_000_000, 8)
+# Sampled seconds of one pair of rows.
+CLUSTERED, DIFFUSE, UNPRUNABLE = 0.1e-9, 0.25e-9, 1e-9
+ROW_COUNT, MAX_ROW_COUNT = 16_384, 2**18
+
+
+def admit_uploads(context, uploads, admitted=()):
+    admitted = list(admitted)
+    for upload in uploads:
+        if PendingUploads(admitted).decide_admission(upload, context).refusal:
+            break
+        admitted.append(upload)
+    return admitted
+
+
+def create_flood(row_count, pair_seconds):
+    return [PendingUpload(f"s{index}", row_count, pair_seconds) for index in range(720)]
+
+
+def estimate_total(context, uploads):
+    return PendingUploads(uploads).estimate_seconds(context).sum()
+
+
+@pytest.mark.parametrize("pair_seconds", [CLUSTERED, DIFFUSE])
+def test_a_healthy_first_build_is_admitted_whole(pair_seconds):
+    assert len(admit_uploads(EMPTY_BANK, create_flood(4000, pair_seconds))) == 720
+    one_station = [PendingUpload("s0", MAX_ROW_COUNT, pair_seconds)] * 8
+    assert len(admit_uploads(EMPTY_BANK, one_station)) == 8
+
+
+@pytest.mark.parametrize("context", [EMPTY_BANK, FULL_BANK, MergeContext(PART_TYPE, 1_900_000, 2)])
+def test_costlier_data_fills_the_backlog_sooner(context):
+    floods = [
+        admit_uploads(context, create_flood(ROW_COUNT, seconds))
+        for seconds in (CLUSTERED, UNPRUNABLE, 4 * UNPRUNABLE)
+    ]
+    assert 720 > len(floods[0]) > len(floods[1]) > len(floods[2]) > 0
+    assert all(estimate_total(context, flood) <= 420 for flood in floods)
+
+
+def test_slow_merges_and_an_old_backlog_reduce_the_room():
+    flood = create_flood(ROW_COUNT, CLUSTERED)
+    slow = MergeContext(PART_TYPE, 2_000_000, 8, slowdown=3.0)
+    assert 120 < estimate_total(slow, admit_uploads(slow, flood)) <= 140
+    assert admit_uploads(MergeContext(PART_TYPE, 0, 8, age_seconds=401), flood) == []
+
+
+@pytest.mark.parametrize(
+    ("row_count", "pair_seconds", "capacity"),
+    [
+        (ROW_COUNT, UNPRUNABLE, 2_000_000),
+        (MAX_ROW_COUNT, 2.7 * UNPRUNABLE, 2_000_000),  # one upload above the station's limit
+        (MAX_ROW_COUNT, 0.0, 1000),
+    ],
+)
+def test_one_station_leaves_room_for_an_hour_of_the_others(row_count, pair_seconds, capacity):
+    context = MergeContext(SimpleNamespace(dimension=256, capacity=capacity), capacity, 8)
+    faulty = admit_uploads(context, [PendingUpload("faulty", row_count, pair_seconds)] * 100)
+    assert 0 < len(faulty) < 100
+    admitted = admit_uploads(context, create_flood(4000, DIFFUSE)[:24], faulty)
+    assert len(admitted) == len(faulty) + 24
+    assert estimate_total(context, admitted) <= 720
+
+
+def test_one_station_cannot_take_all_ledger_entries():
+    uploads = PendingUploads([PendingUpload("faulty", 1)] * 4000)
+    assert "faulty" in uploads.decide_admission(PendingUpload("faulty", 1), FULL_BANK).refusal
+    assert uploads.decide_admission(PendingUpload("s1", 1), FULL_BANK).refusal is None
+
+
+def test_only_a_large_backlog_is_sampled():
+    upload = PendingUpload("new", 4000)
+    hourly, large = (
+        PendingUploads(create_flood(4000, np.nan)[:count]).decide_admission(upload, FULL_BANK)
+        for count in (24, 80)
+    )
+    assert not (hourly.refusal or hourly.needs_sample or hourly.should_sample)
+    assert large.needs_sample
+
+
+@pytest.fixture
+def admit_upload():
+    """Admit to a full bank on 2 cores, with a sampler that reports the given cost."""
+    head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
+    backlog = Backlog(SimpleNamespace(catalog=SimpleNamespace(heads={"p": head})), 2)
+    archive = AsyncMock(part_type=PART_TYPE)
+    archive.name = "p"
+
+    def run_admission(station_id, contribution_id, row_count, pair_seconds):
+        archive.fetcher.run_with_blobs.return_value = [pair_seconds]
+        vectors = np.broadcast_to(np.float32(0), (row_count, 256))
+        asyncio.run(backlog.admit_upload(archive, station_id, contribution_id, vectors))
+
+    return run_admission
+
+
+def test_the_largest_upload_is_admitted_or_refused_by_its_sampled_cost(admit_upload):
+    with pytest.raises(InvalidInputError, match=r"262144 rows .* about 8\d\d s.*split it"):
+        admit_upload("s1", "c1", MAX_ROW_COUNT, UNPRUNABLE)
+    admit_upload("s1", "c2", MAX_ROW_COUNT, CLUSTERED)
+
+
+def test_an_admitted_upload_counts_once_before_the_tail_lists_it(admit_upload):
+    for _ in range(2):
+        admit_upload("s1", "c1", 80_000, UNPRUNABLE)
+    with pytest.raises(OverloadedError, match="of merging"):
+        admit_upload("s2", "c2", 80_000, UNPRUNABLE)
+    admit_upload("s2", "c3", 80_000, CLUSTERED)

@@ -1,0 +1,170 @@
+"""The lease, hold, restart and commit decisions, without processes or clocks."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.merging.decisions import (
+    LeaseView,
+    Progress,
+    compute_batch_end,
+    compute_slowdown,
+    create_commit_transaction,
+    create_lease_transaction,
+    should_distribute,
+    should_hold,
+    should_restart,
+    should_take_lease,
+)
+from refbank.storage.metadata import Record
+from refbank.storage.sqlite_store import SqliteStore
+
+VIEW = LeaseView(
+    node_id="a",
+    candidate_ids=["a", "b", "c"],
+    group_size=3,
+    has_free_worker=True,
+    retry_at=0.0,
+    batch_end_at=100.0,
+    lease=None,
+    lease_changed_at=90.0,
+)
+HEAD = Head(version=1, digest="d", next_version=2, row_count=5, coverage_radius=0, published_at=0)
+LEASE_KEY, HOLD_KEY, PENDING_KEY = keys.LEASES + "p", keys.HOLDS + "p", keys.PENDING + "p"
+ENTRY_KEY, RESET_KEY = keys.format_contribution_key("p", "c1"), keys.DISK_RESETS + "b"
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_time"),
+    [
+        ({}, 100),
+        ({"node_id": "c"}, 104),
+        ({"node_id": "b", "lease_changed_at": 200.0}, 202),  # The lease was just released.
+        ({"retry_at": 150.0}, 150),
+        ({"lease": Record(b"b/1", 7), "lease_changed_at": 300.0}, 307),
+        ({"lease": Record(b"aa/1", 7), "node_id": "b"}, 99),
+        ({"lease": Record(b"a/1", 7)}, 0),
+        ({"candidate_ids": ["b", "a"]}, 102),
+        ({"candidate_ids": ["a"]}, None),
+        ({"candidate_ids": ["a", "b"], "group_size": 4}, None),
+        ({"candidate_ids": ["b", "c"]}, None),
+        ({"has_free_worker": False}, None),
+    ],
+)
+def test_the_first_time_at_which_a_node_takes_the_lease(changes, expected_time):
+    view = replace(VIEW, **changes)
+    assert next((now for now in range(999) if should_take_lease(view, now)), None) == expected_time
+
+
+def test_a_batch_ends_after_a_pause_or_after_at_most_a_minute():
+    assert compute_batch_end(0, first_seen_at=10, changed_at=10) == 10.25
+    assert compute_batch_end(2**40, first_seen_at=10, changed_at=20) == 23
+    assert compute_batch_end(2**40, first_seen_at=10, changed_at=500) == 70
+
+
+@pytest.mark.parametrize(
+    ("progress", "station_seconds", "expected"),
+    [
+        (Progress(started_at=180, round_started_at=180, round_count=1), 1, False),
+        (Progress(started_at=180, round_started_at=198, round_count=2), 1, True),
+        (Progress(started_at=100, round_started_at=180, round_count=3), 1, True),
+        (Progress(started_at=0, round_started_at=0, round_count=1), 1, True),
+        (Progress(started_at=0, round_started_at=198, round_count=3), 100, False),
+    ],
+)
+def test_a_retry_holds_acknowledgements_unless_all_would_wait_for_one_station(
+    progress, station_seconds, expected
+):
+    assert should_hold(progress, station_seconds, now=200) == expected
+
+
+def test_a_draft_is_not_distributed_once_much_more_input_has_arrived():
+    assert should_distribute(0, 0) and should_distribute(800, 100)
+    assert not should_distribute(800, 101)
+
+
+@pytest.mark.parametrize(
+    ("elapsed_seconds", "retracted_seconds", "kept_seconds", "restart_count", "expected"),
+    [
+        (20, 40, 300, 9, True),
+        (100, 40, 300, 0, False),
+        (1000, 40, 3, 2, True),  # The estimate was too low.
+        (1000, 40, 3, 3, False),
+        (1000, 200, 200, 0, False),
+        (5, 0, 0, 0, False),
+    ],
+)
+def test_a_round_restarts_if_that_saves_time_or_repeats_little(
+    elapsed_seconds, retracted_seconds, kept_seconds, restart_count, expected
+):
+    progress = Progress(started_at=0, round_started_at=0, restart_count=restart_count)
+    assert should_restart(progress, retracted_seconds, kept_seconds, elapsed_seconds) == expected
+
+
+@pytest.mark.parametrize("upload_seconds", [0.5, 5, 20, 100])
+@pytest.mark.parametrize("interval_seconds", [2, 9, 45, 200])
+def test_a_stream_of_retractions_does_not_delay_a_full_backlog(upload_seconds, interval_seconds):
+    remaining_seconds, retracted_seconds, progress, now = 420.0, 0.0, Progress(0, 0), 0.0
+    while (now := now + interval_seconds) < progress.round_started_at + remaining_seconds:
+        retracted_seconds = min(retracted_seconds + upload_seconds, remaining_seconds)
+        kept_seconds = remaining_seconds - retracted_seconds
+        if should_restart(progress, retracted_seconds, kept_seconds, now):
+            progress = Progress(0, now, restart_count=progress.restart_count + 1)
+            remaining_seconds, retracted_seconds = kept_seconds, 0.0
+    assert progress.round_started_at + remaining_seconds <= 420 + 3 * 60
+
+
+def test_the_slowdown_follows_long_merges_and_ignores_fixed_costs():
+    assert compute_slowdown(1.0, elapsed_seconds=600, estimated_seconds=200) == 3
+    assert compute_slowdown(3.0, elapsed_seconds=100, estimated_seconds=200) == 1
+    assert compute_slowdown(1.0, elapsed_seconds=50, estimated_seconds=0.01) == 1
+    assert compute_slowdown(3.0, elapsed_seconds=2, estimated_seconds=0) == 3
+    assert compute_slowdown(3.0, elapsed_seconds=10, estimated_seconds=40) == 1
+
+
+@pytest.fixture
+def transact(tmp_path):
+    store = SqliteStore(tmp_path / "metadata.sqlite")
+    with asyncio.Runner() as runner:
+        yield lambda **arguments: runner.run(store.transact(**arguments))
+        runner.run(store.close())
+
+
+def test_only_one_node_replaces_a_lease_and_it_ends_the_hold(transact):
+    def take_lease(token, replaced):
+        return transact(**vars(create_lease_transaction("p", token, replaced))).succeeded
+
+    assert take_lease(b"a/1", None) and not take_lease(b"b/1", None)
+    stale = transact(puts={HOLD_KEY: b"1"}, reads=[LEASE_KEY]).records[LEASE_KEY]
+    renewed = transact(puts={LEASE_KEY: b"a/1"}, reads=[LEASE_KEY]).records[LEASE_KEY]
+    assert not take_lease(b"b/1", stale)
+    assert take_lease(b"b/1", renewed) and not take_lease(b"c/1", renewed)
+    assert transact(reads=[HOLD_KEY]).records == {}
+
+
+@pytest.mark.parametrize(
+    ("concurrent_puts", "expected"),
+    [
+        ({}, True),
+        ({LEASE_KEY: b"a/1"}, True),  # a renewal
+        ({keys.DISK_RESETS + "c": b"1"}, True),  # outside the majority that stored the draft
+        ({LEASE_KEY: b"b/1"}, False),
+        ({PENDING_KEY: b"1"}, False),  # an acknowledgement or a retraction
+        ({keys.HEADS + "p": b"{}"}, False),
+        ({RESET_KEY: b"1"}, False),
+    ],
+)
+def test_a_commit_requires_its_lease_head_tail_and_disks(transact, concurrent_puts, expected):
+    initial = {LEASE_KEY: b"a/1", HOLD_KEY: b"1", PENDING_KEY: b"1", ENTRY_KEY: b"entry"}
+    all_keys = [keys.HEADS, keys.DISK_RESETS, *initial]
+    seen = transact(puts=initial, reads=all_keys)
+    transact(puts=concurrent_puts)
+    commit = create_commit_transaction("p", HEAD, b"a/1", seen, [RESET_KEY])
+    result = transact(**vars(commit), reads=all_keys)
+    assert result.succeeded == expected
+    assert initial.keys() & result.records.keys() == (set() if expected else initial.keys())
+    if expected:
+        assert decode_head(result.records, "p") == HEAD

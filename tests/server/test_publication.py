@@ -1,0 +1,112 @@
+"""The acknowledgement hold, cancellation and cost sampling on a running cluster."""
+
+import itertools
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import numpy as np
+import psutil
+import pytest
+
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.testing import LocalCluster
+
+pytestmark = pytest.mark.timeout(600)
+
+
+def create_noise(row_count, dimension, seed):
+    return np.random.default_rng(seed).standard_normal((row_count, dimension), np.float32)
+
+
+def test_a_version_is_committed_although_an_upload_arrives_in_every_round(tmp_path):
+    (failpoints := tmp_path / "failpoints").mkdir()
+    armed_path = failpoints / "draft-before-manifest.stop"
+    environment = {FAILPOINT_DIRECTORY_VARIABLE: str(failpoints)}
+    with (
+        ThreadPoolExecutor(16) as threads,
+        LocalCluster(tmp_path / "cluster", 1, environment=environment) as cluster,
+    ):
+        client = cluster.create_client()
+        client.create_part_type("door", 8, 100_000)
+
+        def submit_rows(sequence, row_count=1):
+            rows = create_noise(row_count, 8, sequence)
+            return client.submit_contribution(
+                "door", rows, station_id="s1", sequence=sequence, skip_review=True
+            )
+
+        armed_path.touch()
+        acknowledged, uploads = [submit_rows(0, 1000)], []
+        for round_number in itertools.count(1):
+            while not (paths := list(failpoints.glob("*.triggered"))):
+                time.sleep(0.05)
+            worker = psutil.Process(int(paths[0].name.split(".")[1]))
+            while worker.status() != psutil.STATUS_STOPPED:
+                time.sleep(0.01)
+            paths[0].unlink()
+            if is_committed := client.get_status().part_types[0].version > 0:
+                os.kill(worker.pid, signal.SIGCONT)
+                break
+            assert round_number <= 8, "acknowledgements fail every commit"
+            uploads.append(threads.submit(submit_rows, round_number))
+            if wait(uploads[-1:], timeout=2).done:  # A held upload waits for the commit.
+                acknowledged.append(uploads[-1].result())
+            armed_path.touch()
+            os.kill(worker.pid, signal.SIGCONT)
+
+        assert is_committed
+        first_ids = client.list_contribution_ids("door", version=1)
+        assert {receipt.contribution_id for receipt in acknowledged} <= set(first_ids)
+        assert client.wait_until_published(uploads[-1].result()) > 1
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """With one merge thread, 100,000 rows of noise take tens of seconds."""
+    with LocalCluster(tmp_path, 1, config_overrides={"merge_thread_count": 1}) as cluster:
+        cluster.create_client().create_part_type("door", 256, 100_000)
+        yield cluster
+
+
+def submit_noise(client, station_id, sequence, row_count):
+    rows = create_noise(row_count, 256, sequence)
+    return client.submit_contribution(
+        "door", rows, station_id=station_id, sequence=sequence, skip_review=True
+    )
+
+
+def test_a_retraction_cancels_the_merge_of_its_contribution(cluster):
+    client = cluster.create_client()
+    costly = submit_noise(client, "faulty", 1, 150_000)
+    healthy = submit_noise(client, "healthy", 2, 100)
+    node = psutil.Process(cluster.get_process_id(0))
+    while not any("worker_main" in " ".join(child.cmdline()) for child in node.children()):
+        time.sleep(0.05)
+    client.retract_contribution("door", costly.contribution_id, reason="noise")
+    version = client.wait_until_published(healthy)
+    assert client.get_manifest("door", version).row_count == 100
+    assert costly.contribution_id in client.list_contribution_ids("door", version=version)
+    assert client.get_contribution("door", costly.contribution_id).retracted_version == version
+    assert "cancelled a merge of retracted contributions" in cluster.get_log_path(0).read_text()
+
+
+def test_a_node_samples_a_large_backlog_and_admits_what_is_cheap(cluster):
+    client, row = cluster.create_client(), create_noise(1, 256, 0)
+    client.create_part_type("hood", 256, 2_000_000)
+    # Their worst case is 390 s, above the limit of one station.
+    receipts = [
+        client.submit_contribution(
+            "hood",
+            np.repeat(row + sequence, 65_536, axis=0),
+            station_id="s1",
+            sequence=sequence,
+            skip_review=True,
+            timeout_seconds=300,
+        )
+        for sequence in range(8)
+    ]
+    version = client.wait_until_published(receipts[-1])
+    assert client.get_manifest("hood", version).row_count == 8
+    assert "sampled merge costs" in cluster.get_log_path(0).read_text()

@@ -28,6 +28,7 @@ from refbank.server.identity.store import confine_store
 from refbank.server.identity.survey import create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
@@ -101,13 +102,19 @@ class Node:
         if self.admission is not None:
             self.reporter.add_problem_source(self.admission.list_etcd_problems)
 
-        self.backlog, self._workers = Backlog(self.coordinator), WorkerPool()
+        self.backlog, self._workers = Backlog(self.coordinator, merge_thread_count), WorkerPool()
+        self.compaction_space = space = CompactionSpace(
+            self.peers, placement, config.data_directory
+        )
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
         services = MergeServices(
-            self.coordinator, placement, self._workers, self.tree_runner, merge_thread_count
+            self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
         )
         self._scheduler = MergeScheduler(services, self.archives, self.backlog, self.disk)
-        self._compactor = Compactor(self.coordinator, placement, self.archives, merge_thread_count)
+        self._compactor = Compactor(
+            self.coordinator, placement, self.archives, space, merge_thread_count
+        )
+        self.reporter.add_problem_source(self._compactor.list_problems)
 
     @property
     def is_admitted(self) -> bool:
@@ -184,6 +191,7 @@ class Node:
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
+                run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
                 run_periodically(self.reporter.publish_demands, 3.0),
             ]
 
@@ -201,6 +209,7 @@ class Node:
             await run_until_first_ends(*activities)
         finally:
             await self._workers.stop_idle_workers(0.0)
+            await self.backlog.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)
             await self.transport.close()
             if self._store is not None:

@@ -127,7 +127,9 @@ class ContributionApi:
                 f"the upload of row_count={query.row_count} to part_type={archive.name!r} is held "
                 "for review or rejected; an administrator finds held uploads with `refbank review`"
             )
-        self._node.backlog.check_admission(archive.part_type, query.row_count)
+        self._node.backlog.check_admission(
+            archive, request[CREDENTIAL_KEY].subject, query.row_count
+        )
         return create_json_response(query)
 
     async def get_contribution(self, request: web.Request) -> web.Response:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import time
 from typing import cast
 
 from aiohttp import web
@@ -17,6 +18,7 @@ from refbank.server.concurrency import start_background_task
 from refbank.server.identity.survey import IDENTITY_PATH
 from refbank.server.ledger.archive import Archive, StoreRequest
 from refbank.server.ledger.prepared_compaction import CompactionRequest
+from refbank.server.merging.compaction_space import SpaceRequest
 from refbank.server.merging.tree_tasks import TaskRequest
 from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
@@ -42,6 +44,7 @@ class InternalApi:
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
             Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
             Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
+            Endpoint("PUT", part_type + "/disk-reservation", self.reserve_space, NODES),
             Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
             *(
                 Endpoint(r.method, r.path, cast(Handler, r.handler), NODES)
@@ -90,6 +93,11 @@ class InternalApi:
         archive = await self._open_archive(request)
         await self._node.disk.watch_merge_step(archive.compaction.store_compaction(message))
         return web.Response()
+
+    async def reserve_space(self, request: web.Request) -> web.Response:
+        message, name = await read_message(request, SpaceRequest), request.match_info["part_type"]
+        reservations = self._node.compaction_space.reservations
+        return web.Response(text=reservations.reserve_bytes(name, message, time.monotonic()))
 
     async def send_blob(self, request: web.Request) -> web.StreamResponse:
         """Stream a blob. The receiver verifies it; so does this node, to drop a corrupt copy."""

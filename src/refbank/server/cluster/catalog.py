@@ -36,7 +36,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     row_count: int
     coverage_radius: float
     published_at: float
-    merge_rows_per_second: float | None = None  # measured on the last long merge
+    merge_slowdown: float = 1.0  # the duration of recent merges over their estimate
 
 
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:

@@ -265,7 +265,9 @@ class Ingest:
                 await self._hold_upload(seen, upload, vectors, screening.suspicion)
                 continue
             if blob is None:
-                self._backlog.admit_rows(archive.part_type, len(vectors))
+                await self._backlog.admit_upload(
+                    archive, upload.station_id, upload.contribution_id, vectors
+                )
             if blob is None or blob not in archive.store.blobs:
                 blob = await asyncio.to_thread(archive.store.write_contribution, vectors)
             if receipt := await self._acknowledge_upload(seen, upload, blob):

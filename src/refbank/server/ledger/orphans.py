@@ -173,7 +173,6 @@ class Orphans:
     async def _fetch_contribution(self, archive: Archive, item: OrphanEntries) -> None:
         if (contribution := item.contribution) is None:
             return
-        self._backlog.admit_rows(archive.part_type, contribution.receipt.row_count)
         try:
             vectors = await archive.fetcher.run_with_blobs(
                 lambda: asyncio.to_thread(
@@ -187,6 +186,8 @@ class Orphans:
             raise ConflictError(
                 f"has dimension={vectors.shape[1]}; expected {archive.part_type.dimension}"
             )
+        station_id = contribution.receipt.station_id
+        await self._backlog.admit_upload(archive, station_id, item.contribution_id, vectors)
 
     async def _append_entries(self, archive: Archive, ingest: Ingest, item: OrphanEntries) -> bool:
         """Append a contribution and its retraction together, so that no version has only the

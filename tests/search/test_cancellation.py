@@ -1,5 +1,8 @@
 """A cancelled search stops its kernels, raises, and leaves no state behind."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -43,3 +46,29 @@ def test_search_that_is_already_cancelled_calls_no_kernel(bank, monkeypatch):
     monkeypatch.setattr(query, "search_batch", None)
     with pytest.raises(SearchCancelledError):
         search_indexes([bank[0]], bank[1], cancellation=cancellation)
+
+
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_paused_search_waits_for_resume_or_cancel(bank, monkeypatch, is_resumed):
+    index, patches = bank
+    expected = search_indexes([index], patches)
+    cancellation, search_batch, has_started = Cancellation(), query.search_batch, threading.Event()
+
+    def signal_and_search(argument):
+        has_started.set()
+        search_batch(argument)
+
+    monkeypatch.setattr(query, "search_batch", signal_and_search)
+    cancellation.pause()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(search_indexes, [index], patches, cancellation=cancellation)
+        has_started.wait()
+        for _ in range(50):
+            search_indexes([index], patches)
+        has_finished = future.done()
+        cancellation.resume() if is_resumed else cancellation.cancel()
+    assert not has_finished
+    if is_resumed:
+        assert_array_equal(future.result(), expected)
+    else:
+        assert isinstance(future.exception(), SearchCancelledError)

@@ -26,7 +26,13 @@ sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 def test_path_is_exact(instruction_set):
     paths = [
         Path(__file__).with_name(name)
-        for name in ("test_exactness.py", "test_index.py", "test_separators.py")
+        for name in (
+            "test_exactness.py",
+            "test_index.py",
+            "test_separators.py",
+            "test_far_data.py",
+            "test_simd.py",
+        )
     ]
     result = subprocess.run(
         [sys.executable, "-c", RUN_TESTS, instruction_set, *paths],

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-import numpy as np
 from numba import int64
 
+from refbank.search.cancellation import poll_cancellation
 from refbank.search.compiler import compile_function, compile_inline
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
@@ -35,7 +35,6 @@ from refbank.search.structs import Pointer, StructPointer
 from refbank.search.workspace import (
     VISIT_THRESHOLD,
     VISITOR_THRESHOLD,
-    is_cancelled,
 )
 
 SEED_LEAF_COUNT = 3
@@ -67,13 +66,6 @@ def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector
 
 
 @compile_inline
-def get_box_limit(workspace: StructPointer, slot: StructPointer) -> np.float32:
-    """Return the largest squared box distance at which the slot can improve its query now."""
-    reach = workspace.queries[slot.query].bound + slot.box_error
-    return np.float32(reach * reach)
-
-
-@compile_inline
 def _queue_leaves(
     workspace: StructPointer,
     boxes: Pointer,
@@ -90,7 +82,7 @@ def _queue_leaves(
         slot_index = group_slots[index]
         slot = workspace.slots[slot_index]
         distances = measure_boxes(boxes, workspace.slot_points + slot_index * PANEL_AXES, slot)
-        leaf_masks[index] = compare_at_most(distances, get_box_limit(workspace, slot))
+        leaf_masks[index] = compare_at_most(distances, slot.box_limit)
         leaves |= leaf_masks[index]
     visit_count = count_bits(leaves)
     for index in range(visit_count):
@@ -141,12 +133,12 @@ def scan_chunk(
         groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
         for slot_index in range(slot_count):
             slot = workspace.slots[slot_index]
-            if has_planes:
+            if has_planes and slot.box_scale == 1:
                 distances = load_vector(plane_bounds + slot_index * BOX_LANES, BOX_LANES)
             else:
                 point = workspace.slot_points + slot_index * PANEL_AXES
                 distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
-            group_masks[slot_index] = compare_at_most(distances, get_box_limit(workspace, slot))
+            group_masks[slot_index] = compare_at_most(distances, slot.box_limit)
             groups |= group_masks[slot_index]
         leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
         while groups:
@@ -175,7 +167,7 @@ def scan_chunk(
             if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
                 scan_visits(search, partition, segment, cell_index, visit_count)
                 visit_count = visitor_count = 0
-                if is_cancelled(search):
+                if poll_cancellation(search):
                     return
     if visit_count:
         scan_visits(search, partition, segment, cell_index, visit_count)
@@ -201,7 +193,7 @@ def seed_slots(
             visitors[position] = -1
         if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
             continue
-        is_anchored = has_planes and slot.anchor < chunk.group_count
+        is_anchored = has_planes and slot.box_scale == 1 and slot.anchor < chunk.group_count
         group, group_distance = slot.anchor if is_anchored else 0, INFINITY
         for block_index in range(0 if is_anchored else block_count):
             distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
@@ -210,7 +202,7 @@ def seed_slots(
                 lane = find_first_bit(compare_at_most(distances, group_distance))
                 group = block_index * BOX_LANES + lane
         distances = measure_boxes(boxes + (block_count + group) * BOX_BLOCK_SIZE, point, slot)
-        remaining = compare_at_most(distances, get_box_limit(workspace, slot))
+        remaining = compare_at_most(distances, slot.box_limit)
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
             if remaining:
                 distances = mask_with_infinity(distances, remaining)
@@ -223,6 +215,8 @@ def seed_slots(
                     prefetch_bytes(block, min(cell.leaf_bytes, SEED_PREFETCH_BYTES))
     count, total = int64(0), slot_count * SEED_LEAF_COUNT
     for slot_index in range(slot_count):
+        if poll_cancellation(search):
+            return
         slot, candidate = workspace.slots[slot_index], workspace.candidates[count]
         query = workspace.queries[slot.query]
         excluded_ids = query.excluded_row_id, query.smaller_excluded_row_id

@@ -9,11 +9,11 @@ from numba import int64
 
 from refbank.search.boxes import (
     count_group_blocks,
-    get_box_limit,
     measure_boxes,
     scan_chunk,
     seed_slots,
 )
+from refbank.search.cancellation import poll_cancellation
 from refbank.search.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.compiler import (
     compile_entry_point,
@@ -21,6 +21,7 @@ from refbank.search.compiler import (
     compile_in_caller,
     compile_inline,
 )
+from refbank.search.distances import compute_pointer_distance
 from refbank.search.homes import guess_homes
 from refbank.search.layout import (
     BOX_BLOCK_SIZE,
@@ -43,7 +44,7 @@ from refbank.search.projection import (
     project_rows,
     quantize_values,
 )
-from refbank.search.refinement import update_bound, update_reach
+from refbank.search.refinement import update_bound, update_box_limit, update_reach
 from refbank.search.separators import bound_cells
 from refbank.search.simd import (
     compare_at_most,
@@ -54,26 +55,48 @@ from refbank.search.simd import (
 )
 from refbank.search.stages import get_slot_codes
 from refbank.search.structs import Pointer, StructPointer, view_struct
-from refbank.search.workspace import BATCH_QUERIES, SEARCH, get_slot_stage, is_cancelled
+from refbank.search.workspace import BATCH_QUERIES, SEARCH, get_slot_stage
 
 MEMBER_WORDS = BATCH_QUERIES // 64
 MIN_DEFERRED_LEAVES = 256
 MAX_HOME_DISTANCE = 1.5  # In clearances. A farther query has probably guessed the wrong home cell.
+# A query's errors grow with its distance to a cell's center. Beyond these many cell radii, its
+# score limit is taken relative to that distance, and a nearer point replaces it in box tests.
+FAR_RATIO, MAX_BOX_RATIO = np.float32(3), np.float32(16)
 # A query searches its home cell, its nearest cell, the balls that contain it, and then the rest.
 HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)
 
 
+@compile_inline
+def _measure_offset(
+    search: StructPointer, partition: StructPointer, cell_index: int, slot: StructPointer
+) -> None:
+    patch = search.patches + slot.query * search.dimension
+    center = partition.centers + cell_index * partition.width
+    norm = compute_pointer_distance(patch, center, search.dimension)
+    slot.squared_norm = norm * norm
+
+
 @compile_function
 def _add_slot(
-    workspace: StructPointer, part: StructPointer, cell_index: int, tile_row: int, slot_index: int
+    search: StructPointer, part: StructPointer, cell_index: int, tile_row: int, slot_index: int
 ) -> bool:
     """Complete a slot from a row of the projection, unless no group is within its reach."""
+    workspace = search.workspace
     projection, slot = workspace.projection, workspace.slots[slot_index]
     cell, width = part.partition.cells[cell_index], part.partition.width
     row, coordinates = projection.rows[tile_row], projection.coordinates + tile_row * width
-    slot.residual_low, slot.residual_high = row.residual_low, row.residual_high
-    slot.box_error, slot.norm = row.error, row.norm
-    limit, mask = get_box_limit(workspace, slot), 0
+    radius, box_scale = part.row_radii[cell_index], np.float32(1)
+    slot.squared_norm, slot.norm, slot.cell_radius = 0, row.norm, radius
+    if row.norm > MAX_BOX_RATIO * radius:
+        box_scale = MAX_BOX_RATIO * radius / row.norm
+        _measure_offset(search, part.partition, cell_index, slot)
+    slot.residual_low = row.residual_low * box_scale
+    slot.residual_high = row.residual_high * box_scale
+    slot.box_scale, slot.box_error = box_scale, row.error * box_scale
+    update_box_limit(workspace.queries[slot.query], slot)
+    point, mask = workspace.slot_points + slot_index * PANEL_AXES, 0
+    store_vector(point, load_vector(coordinates, PANEL_AXES) * box_scale)
     for segment_index in range(part.segment_count):
         segment = part.segments[segment_index]
         chunk = segment.chunks[cell_index]
@@ -81,11 +104,12 @@ def _add_slot(
             if mask:
                 break
             block = segment.boxes + (chunk.box_start + block_index * BOX_BLOCK_SIZE)
-            mask = compare_at_most(measure_boxes(block, coordinates, slot), limit)
+            mask = compare_at_most(measure_boxes(block, point, slot), slot.box_limit)
     if not mask:
         return False
 
-    store_vector(workspace.slot_points + slot_index * PANEL_AXES, load_vector(coordinates, 16))
+    if row.norm > FAR_RATIO * radius and slot.squared_norm == 0:
+        _measure_offset(search, part.partition, cell_index, slot)
     balance_coordinates(coordinates)
     squared_norm = squared_error = ZERO
     for stage in range(cell.stage_count - 1, -1, -1):
@@ -121,6 +145,8 @@ def _search_cell(
     """Search one cell in all segments for the queries in `workspace.members`."""
     workspace, partition, slot_count = search.workspace, part.partition, int64(0)
     for first in range(0, member_count, TILE_ROWS):
+        if poll_cancellation(search):
+            return
         count, members = min(TILE_ROWS, member_count - first), workspace.members + first
         project_rows(partition, cell_index, search.patches, members, count, workspace.projection)
         for tile_row in range(count):
@@ -134,7 +160,7 @@ def _search_cell(
                     continue
                 query.clearance -= row.norm
             workspace.slots[slot_count].query = members[tile_row]
-            slot_count += _add_slot(workspace, part, cell_index, tile_row, slot_count)
+            slot_count += _add_slot(search, part, cell_index, tile_row, slot_count)
     workspace.counters.projections += member_count
     workspace.counters.slots += slot_count
     if slot_count == 0:
@@ -306,7 +332,7 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
                     query = workspace.queries[query_index]
                     needs_rows = (search.is_seed_only == 0) | (query.row_id < 0)
                     member_count += needs_rows & (query.bound >= 0)
-            if is_cancelled(search):
+            if poll_cancellation(search):
                 continue  # The member bits of the remaining cells must still be cleared.
             for index in range(min(member_count, TILE_ROWS)):
                 patch = search.patches + workspace.members[index] * search.dimension

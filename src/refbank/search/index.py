@@ -12,13 +12,14 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
 from refbank.search.cancellation import Cancellation
-from refbank.search.distances import compute_distances
 from refbank.search.layout import FORMAT_VERSION
-from refbank.search.part import SIZE_RATIO, Part, collect_rows
-from refbank.search.planes import Planes
+from refbank.search.part import SIZE_RATIO, Part, collect_rows, group_parts
 from refbank.search.query import Search, prepare_homes
-from refbank.search.scope import get_scope
+from refbank.search.scope import get_scopes
 from refbank.search.segment import Segment
+from refbank.search.self_check import check_kernels
+from refbank.search.stored_arrays import pack_arrays, unpack_arrays
+from refbank.search.strata import NormRange, compute_norms, split_strata
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 
 
@@ -55,9 +56,9 @@ class ExactIndex:
             return cls(rows.shape[1], [])
         if query_sample is not None:
             query_sample = convert_to_rows(query_sample, rows.shape[1], name="query_sample")
-        parts = [Part.build(rows, ids, thread_count, expected_query_count, query_sample)]
+        parts = _build_parts(rows, ids, thread_count, expected_query_count, query_sample)
         if expected_query_count == np.inf:
-            prepare_homes(get_scope(parts))
+            prepare_homes(get_scopes(parts)[0])
         return cls(rows.shape[1], parts)
 
     @classmethod
@@ -65,7 +66,10 @@ class ExactIndex:
         """Wrap the result of `get_arrays` without copying; the arrays must not change."""
         check_format_version(int(arrays["format"][0]), FORMAT_VERSION, "the index")
         row_count, dimension = arrays["vectors"].shape
-        return cls(dimension, [Part.from_arrays(arrays)] if row_count else [])
+        if row_count == 0:
+            return cls(dimension, [])
+        part, vectors, row_ids = unpack_arrays(arrays)
+        return cls(dimension, [part, *_build_parts(vectors, row_ids, 1)])
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
         """Return the index as read-only arrays. An index with added rows is rebuilt first."""
@@ -73,10 +77,11 @@ class ExactIndex:
         no_rows = np.empty((0, self.dimension), np.float32)
         if self.row_count == 0:
             return arrays | {"vectors": no_rows}
-        segments, part = self._get_segments(), self._parts[0]
-        if len(segments) > 1:
-            part = Part.build(*collect_rows(segments, no_rows, np.empty(0, np.int64)), 1)
-        return arrays | part.get_arrays()
+        no_ids, parts = np.empty(0, np.int64), list(self._parts)
+        if len(_list_segments(group_parts(parts)[0])) > 1:
+            parts = _build_parts(*collect_rows(self._get_segments(), no_rows, no_ids), 1)
+        other_rows = collect_rows(_list_segments(parts[1:]), no_rows, no_ids)
+        return arrays | pack_arrays(parts[0], *other_rows)
 
     def get_row_ids(self) -> VectorIds:
         """Return the ids of all rows in ascending order."""
@@ -113,35 +118,34 @@ class ExactIndex:
     ) -> ExactIndex:
         """Return an index without `removed_row_ids` and then with the added rows.
 
-        It shares its arrays with this index. Added rows go into the cells of the first part, and
-        rows that fit none of them form parts of their own. Small segments and parts are merged
-        as they accumulate, so the amortized cost follows the size of the change.
+        It shares its arrays with this index. Added rows go into the cells of their stratum's
+        first part, and rows that fit none of them form parts of their own. Small segments and
+        parts are merged as they accumulate, so the amortized cost follows the size of the change.
         """
         vectors = convert_to_rows(
             added_vectors, self.dimension, name="added_vectors", allow_empty=True
         )
         ids = _convert_new_ids(added_row_ids, len(vectors), "added_row_ids")
+        check_kernels()
         parts = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
-        segments = [segment for part in parts for segment in part.segments]
-        for segment in segments:
+        for segment in _list_segments(parts):
             if len(present_ids := ids[segment.find_rows(ids)[0]]):
                 raise InvalidInputError(
                     f"added_row_ids contains {present_ids[0]}, which is already in the index"
                 )
 
-        row_count = len(ids) + sum(part.live_count for part in parts)
-        if not parts or 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
-            vectors, ids = collect_rows(segments, vectors, ids)
-            return ExactIndex.build(vectors, row_ids=ids, thread_count=thread_count)
-        parts[0], vectors, ids = parts[0].add_rows(vectors, ids, thread_count)
-        if len(ids):
-            while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(ids):
-                vectors, ids = collect_rows(parts.pop().segments, vectors, ids)
-            parts.append(Part.build(vectors, ids, thread_count))
-        return ExactIndex(self.dimension, parts)
+        norms, updated_parts = compute_norms(vectors), []
+        is_pending = np.ones(len(ids), np.bool_)
+        for stratum in group_parts(parts):
+            is_member = is_pending & stratum[0].norm_range.accept_norms(norms)
+            members = slice(None) if is_member.all() else is_member
+            updated_parts += _update_stratum(stratum, vectors[members], ids[members], thread_count)
+            is_pending &= ~is_member
+        updated_parts += _build_parts(vectors[is_pending], ids[is_pending], thread_count)
+        return ExactIndex(self.dimension, updated_parts)
 
     def _get_segments(self) -> list[Segment]:
-        return [segment for part in self._parts for segment in part.segments]
+        return _list_segments(self._parts)
 
     def _remove_rows(self, row_ids: VectorIds) -> list[Part]:
         """Return the parts that still have rows after the removal."""
@@ -155,6 +159,47 @@ class ExactIndex:
             parts.append(replace(part, segments=tuple(segments)))
         _require_found(row_ids, is_found, "removed_row_ids")
         return [part for part in parts if part.live_count]
+
+
+def _list_segments(parts: Sequence[Part]) -> list[Segment]:
+    return [segment for part in parts for segment in part.segments]
+
+
+def _build_parts(
+    vectors: Vectors,
+    row_ids: VectorIds,
+    thread_count: int,
+    query_count: float = np.inf,
+    query_sample: Vectors | None = None,
+) -> list[Part]:
+    """Return one part for each stratum of the rows, with the largest first."""
+    norms, parts = compute_norms(vectors), []
+    for rows in split_strata(norms):
+        check_kernels()
+        members, sample = slice(None) if len(rows) == len(norms) else rows, None
+        if query_sample is not None:
+            is_similar = NormRange.measure(norms[rows]).accept_norms(compute_norms(query_sample))
+            sample = query_sample[is_similar] if is_similar.any() else None
+        parts.append(
+            Part.build(vectors[members], row_ids[members], thread_count, query_count, sample)
+        )
+    return parts
+
+
+def _update_stratum(
+    parts: list[Part], vectors: Vectors, row_ids: VectorIds, thread_count: int
+) -> list[Part]:
+    """Return `parts` with the added rows. It builds them again once most rows have changed."""
+    segments = _list_segments(parts)
+    row_count = len(row_ids) + sum(part.live_count for part in parts)
+    if 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
+        return _build_parts(*collect_rows(segments, vectors, row_ids), thread_count)
+    parts[0], vectors, row_ids = parts[0].add_rows(vectors, row_ids, thread_count)
+    if len(row_ids):
+        while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(row_ids):
+            vectors, row_ids = collect_rows(parts.pop().segments, vectors, row_ids)
+        parts.append(Part.build(vectors, row_ids, thread_count))
+    return parts
 
 
 def _convert_ids(row_ids: ArrayLike, name: str) -> VectorIds:
@@ -220,7 +265,8 @@ def search_indexes(
             expected = " or ".join(map(str, shapes))
             raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected {expected}")
     if parts := [part for index in indexes for part in index._parts]:
-        search = Search(get_scope(parts), patches, thread_count, cancellation or Cancellation())
+        check_kernels()
+        search = Search(get_scopes(parts), patches, thread_count, cancellation or Cancellation())
         if upper_bounds is not None:
             search.queries["distance"] = upper_bounds
         if excluded_row_ids is not None:
@@ -241,8 +287,5 @@ def search_indexes(
 
 
 def compile_kernels() -> None:
-    """Compile every kernel, or load it from the cache."""
-    rows = np.eye(2, dtype=np.float32)
-    ExactIndex.build(rows).update(rows[:1], [2], []).search(rows)
-    Planes.encode(ExactIndex.build(rows)._get_segments()[0], 0, 1)
-    compute_distances(rows, rows)
+    """Compile every kernel or load it from the cache. Raise `KernelCheckError` if any is wrong."""
+    check_kernels()

@@ -125,6 +125,7 @@ PART = StructType(
     partition=PARTITION,
     center_codes=CENTER_CODES,
     radii=CPointer(float32),  # per cell; covers every segment and the center's code error
+    row_radii=CPointer(float32),  # per cell; covers every segment, also with separators
     segment_count=int64,
     segments=SEGMENT,
     plane_cell=int64,  # the cell that has `planes` in the first segment, or -1

@@ -25,6 +25,7 @@ from refbank.search.partition import Partition
 from refbank.search.planes import Planes
 from refbank.search.segment import Segment, encode_segment
 from refbank.search.separators import Separators
+from refbank.search.strata import NormRange, compute_norms
 from refbank.search.structs import Struct, allocate_aligned
 from refbank.search.training import train_partition
 from refbank.vectors import VectorIds, Vectors
@@ -82,6 +83,8 @@ class Part:
                     values[name] = arrays["vectors"].shape[1]
                 elif name in ("separators", "supports") and "separator_robust_origin" not in arrays:
                     values[name] = None
+                elif name == "norm_range" and name not in arrays:
+                    values[name] = np.array(NormRange.measure(compute_norms(arrays["vectors"])))
                 elif name == "separators":
                     values[name] = load(Separators, "separator_")
                 else:
@@ -123,6 +126,12 @@ class Part:
     def live_count(self) -> int:
         return sum(segment.live_count for segment in self.segments)
 
+    @cached_property
+    def norm_range(self) -> NormRange:
+        """The extremes of all segments, and the median of the first."""
+        lows, medians, highs = np.array([segment.norm_range for segment in self.segments]).T
+        return NormRange(float(lows.min()), float(medians[0]), float(highs.max()))
+
     @property
     def column_count(self) -> int:
         return self.partition.center_codes.block_count * LEAF_ROWS
@@ -132,14 +141,15 @@ class Part:
         """The fields of `layout.PART`."""
         center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
+        row_radii = np.max([segment.radii for segment in self.segments], axis=0)
         if not separators:
-            row_radii = np.max([segment.radii for segment in self.segments], axis=0)
             radii[: len(row_radii)] = row_radii + center_codes.errors
         supports = [segment.supports for segment in self.segments if segment.supports is not None]
         return {
             "partition": self.partition.struct,
             "center_codes": center_codes.struct,
             "radii": radii,
+            "row_radii": row_radii,
             "segment_count": len(self.segments),
             "segments": Struct(SEGMENT, [segment.get_fields() for segment in self.segments]),
             "plane_cell": self.planes.cell[0] if self.planes else -1,
@@ -172,6 +182,19 @@ class Part:
             rows = vectors[kept], row_ids[kept], labels[kept], np.zeros_like(labels[kept])
             segments.append(encode_segment(self.partition, *rows, thread_count))
         return replace(self, segments=tuple(segments)), vectors[~fits], row_ids[~fits]
+
+
+def group_parts(parts: Sequence[Part]) -> list[list[Part]]:
+    """Return the parts of each stratum, in their given order."""
+    strata: list[list[Part]] = []
+    for part in parts:
+        for stratum in strata:
+            if stratum[0].norm_range.accept_norms(part.norm_range.median):
+                stratum.append(part)
+                break
+        else:
+            strata.append([part])
+    return strata
 
 
 def collect_rows(

@@ -20,6 +20,7 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.search.cancellation import poll_cancellation
 from refbank.search.centers import (
     CENTER_BATCH_ROWS,
     CENTER_BUFFERS,
@@ -183,6 +184,8 @@ def bound_groups(
     buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
     table_width = (group_count + LEAF_ROWS - 1) & -LEAF_ROWS
     for first in range(0, slot_count, CENTER_BATCH_ROWS):
+        if poll_cancellation(search):
+            return
         count = min(CENTER_BATCH_ROWS, slot_count - first)
         for index in range(count):
             workspace.members[index] = workspace.slots[first + index].query

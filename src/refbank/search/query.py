@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -14,8 +15,10 @@ from refbank.search.homes import encode_homes
 from refbank.search.layout import SKETCH_AXES
 from refbank.search.partition import Indices, sort_labels
 from refbank.search.scope import Scope
+from refbank.search.strata import MIN_NORM, compute_norms
 from refbank.search.structs import create_struct
 from refbank.search.threads import map_in_threads
+from refbank.search.ties import MAX_TIED_NORM_RATIO
 from refbank.search.workspace import (
     BATCH_QUERIES,
     QUERY,
@@ -42,16 +45,20 @@ class Search:
     """One search. Its methods lower `distance` and set `row_id` in the records of `queries`."""
 
     def __init__(
-        self, scope: Scope, patches: Vectors, thread_count: int, cancellation: Cancellation
+        self,
+        scopes: Sequence[Scope],
+        patches: Vectors,
+        thread_count: int,
+        cancellation: Cancellation,
     ) -> None:
         cancellation.raise_if_cancelled()
+        self._scopes, self._patches, self._thread_count = scopes, patches, thread_count
         self._cancellation = cancellation
-        self._scope, self._patches, self._thread_count = scope, patches, thread_count
         self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
-        scope.query_count += len(patches)
-        if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
-            prepare_homes(scope)
-        self._homes = scope.homes
+
+    @cached_property
+    def _norms(self) -> Distances:
+        return compute_norms(self._patches)
 
     def find_nearest(
         self,
@@ -64,7 +71,45 @@ class Search:
 
         A result is only an upper bound if it is below `sufficient_distance` or `is_seed_only`.
         """
-        scope = self._scope
+        if len(self._scopes) == 1 and self._scopes[0].norm_range.high > MIN_NORM:
+            self._search_scope(self._scopes[0], selection, sufficient_distance, is_seed_only)
+            return
+        if selection is None:
+            selection = np.arange(len(self._patches))
+        norms = self._norms[selection]
+        bounds = np.array([scope.norm_range.bound_distances(norms) for scope in self._scopes])
+        # A patch starts in the stratum of its own norm, whose result usually rules out the others.
+        first_scopes = np.maximum(bounds, 0).argmin(axis=0)
+        for is_first in True, False:
+            for number, scope in enumerate(self._scopes):
+                is_due = (first_scopes == number) == is_first
+                is_due &= bounds[number] <= self.queries["distance"][selection]
+                if is_seed_only:
+                    is_due &= self.queries["row_id"][selection] < 0
+                may_tie = is_due & (scope.norm_range.high <= MAX_TIED_NORM_RATIO * norms)
+                due = selection[is_due & ~may_tie]
+                if may_tie.any():
+                    untied = scope.tied_rows.settle_queries(
+                        self._patches, self.queries, selection[may_tie]
+                    )
+                    due = np.append(due, untied)
+                if len(due):
+                    self.queries["home_column"] = -1
+                    self._search_scope(scope, due, sufficient_distance, is_seed_only)
+
+    def _search_scope(
+        self,
+        scope: Scope,
+        selection: Indices | None,
+        sufficient_distance: float = 0.0,
+        is_seed_only: bool = False,
+    ) -> None:
+        if selection is not None and len(selection) == len(self._patches):
+            selection = None  # avoids a copy of the patches
+        scope.query_count += len(self._patches if selection is None else selection)
+        if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
+            prepare_homes(scope)
+        homes = scope.homes
 
         def run_batch(batch: Indices | slice) -> None:
             if self._cancellation.is_cancelled:
@@ -78,7 +123,7 @@ class Search:
                 workspace=workspace,
                 part_count=len(scope.partitions),
                 parts=scope.parts,
-                homes=self._homes,
+                homes=homes,
                 column_count=sum(scope.column_counts),
                 dimension=self._patches.shape[1],
                 patches=self._patches[batch],
@@ -86,18 +131,18 @@ class Search:
                 queries=queries,
                 sufficient_distance=sufficient_distance,
                 is_seed_only=is_seed_only,
-                cancellation_flag=self._cancellation.flag,
+                cancellation_flags=self._cancellation.flags,
             ).run_kernel(search_batch)
             release_workspace(sizes, workspace)
             if not isinstance(batch, slice):
                 self.queries[batch] = queries
 
-        map_in_threads(run_batch, self._split_batches(selection), self._thread_count)
+        map_in_threads(run_batch, self._split_batches(scope, selection), self._thread_count)
         self._cancellation.raise_if_cancelled()
 
-    def _split_batches(self, selection: Indices | None) -> Sequence[Indices | slice]:
+    def _split_batches(self, scope: Scope, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
-        count, scope = len(self._patches if selection is None else selection), self._scope
+        count = len(self._patches if selection is None else selection)
         batch_count = max(
             -(-count // BATCH_QUERIES), min(self._thread_count, count // MIN_THREAD_QUERIES)
         )
@@ -142,21 +187,25 @@ class Search:
 
 
 def prepare_homes(scope: Scope) -> None:
-    """Set `scope.homes` once, by searching for each center outside its own cell."""
+    """Call `measure_homes` once, if the scope is large enough to gain from it."""
     if not scope.home_lock.acquire(blocking=False):
         return
+    if scope.cell_count >= MIN_HOME_CELLS and scope.partitions[0].dimension >= SKETCH_AXES:
+        measure_homes(scope)
+
+
+def measure_homes(scope: Scope) -> None:
+    """Set `scope.homes`, by searching for each center outside its own cell."""
     dimension = scope.partitions[0].dimension
-    if scope.cell_count < MIN_HOME_CELLS or dimension < SKETCH_AXES:
-        return
     centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
     radii = np.concatenate([partition.cells["typical_radius"] for partition in scope.partitions])
     pairs = zip(scope.partitions, scope.column_counts, strict=True)
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
-    search = Search(scope, centers, 1, Cancellation())
+    search = Search([scope], centers, 1, Cancellation())
     search.queries["distance"] = MAX_CLEARANCE * np.minimum(radii, np.quantile(radii, 0.9))
     search.queries["home_column"] = columns
-    search.find_nearest()
+    search._search_scope(scope, None)
     clearances = search.queries["distance"]
     is_home = clearances > MIN_CLEARANCE * radii
     if is_home.mean() >= 0.5:

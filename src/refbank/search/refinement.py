@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 import numpy as np
 from numba import int64
 
@@ -11,17 +13,23 @@ from refbank.search.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT
 from refbank.search.products import multiply_nibbles
 from refbank.search.projection import (
     ABSOLUTE_MARGIN,
+    RELATIVE_MARGIN,
     ROUND_UP,
+    TWO,
     find_largest_magnitude,
     quantize_values,
     subtract_center,
 )
 from refbank.search.simd import find_first_bit, prefetch_bytes
 from refbank.search.structs import Pointer, StructPointer, cast_pointer
-from refbank.search.workspace import get_slot_stage
+from refbank.search.workspace import get_score_limit, get_slot_stage
 
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18
+# Exceeds the relative error of a squared canonical distance in 4,096 dimensions.
+WIDE_MARGIN = 2.0**-44
+# Exceeds the norm of a row's decoded coordinates in a basis, relative to its cell's radius.
+CODE_NORM_RATIO = 1.125
 PREFETCHED_ROWS = 4
 PREFETCHED_RESIDUALS = 24
 
@@ -36,19 +44,47 @@ def update_bound(search: StructPointer, query: StructPointer) -> None:
 
 
 @compile_inline
+def _compute_excess(query: StructPointer, slot: StructPointer) -> float:
+    """Return an upper bound on |q - x|^2 - |q|^2 for a far query q and each row x within reach."""
+    distance = min(query.distance, MAX_BOUND) if query.bound >= 0 else np.nan
+    return float(distance * distance * (1 + WIDE_MARGIN) - slot.squared_norm * (1 - WIDE_MARGIN))
+
+
+@compile_inline
+def update_box_limit(query: StructPointer, slot: StructPointer) -> None:
+    """Derive the slot's `box_limit` from its query's bound. NaN is within reach of no box."""
+    bound = query.bound
+    if slot.box_scale < 1:
+        scale, radius = np.float64(slot.box_scale), np.float64(slot.cell_radius)
+        excess, norm = _compute_excess(query, slot), scale * slot.norm
+        square = scale * excess + norm * norm + radius * radius
+        reaches_ball = excess >= -2 * radius * slot.norm
+        bound = np.float32(min(np.sqrt(square), MAX_BOUND) if reaches_ball else np.nan)
+        bound = bound * ROUND_UP + ABSOLUTE_MARGIN
+    reach = bound + slot.box_error
+    slot.box_limit = reach * reach
+
+
+@compile_inline
 def update_reach(workspace: StructPointer, cell: StructPointer, slot_index: int) -> None:
-    """Derive the slot's reach from its query's bound, and copy what a scan needs to its stages."""
+    """Derive the slot's score limit from its query's bound, and copy it to the slot's stages."""
     slot = workspace.slots[slot_index]
-    slot.reach = workspace.queries[slot.query].bound + slot.error
+    query = workspace.queries[slot.query]
+    if slot.squared_norm > 0:
+        error = slot.error + 2 * RELATIVE_MARGIN * slot.norm
+        slot.limit = _compute_excess(query, slot) + 2 * error * CODE_NORM_RATIO * slot.cell_radius
+        slot.slope = TWO * (slot.norm + slot.error + slot.cell_radius) * ROUND_UP
+    else:
+        reach = query.bound + slot.error
+        slot.limit, slot.slope = reach * reach - slot.term, TWO * reach
     for stage in range(cell.stage_count):
         record = get_slot_stage(workspace, cell, stage, slot_index)
-        record.reach, record.term = slot.reach, slot.term
+        record.limit, record.slope = slot.limit, slot.slope
 
 
 @compile_inline
 def _is_within_reach(candidate: StructPointer, slot: StructPointer) -> bool:
-    reach = slot.reach + candidate.error
-    return bool(candidate.score <= reach * reach)
+    return bool(candidate.score <= get_score_limit(slot, candidate.error))
 
 
 @compile_function
@@ -99,6 +135,7 @@ def verify_candidates(
             if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
                 query.distance, query.row_id = distance, row_id
                 update_bound(search, query)
+                update_box_limit(query, slot)
                 update_reach(workspace, cell, int64(candidate.slot))
 
 
@@ -115,8 +152,7 @@ def append_candidates(
 ) -> int:
     """Append the leaf's rows in `mask` to `count` candidates, and return the new count."""
     candidates, has_residuals = workspace.candidates, cell.has_residuals
-    term, row_terms = workspace.slots[slot_index].term, cast_pointer(block, np.float32)
-    row_start = leaf.row_start
+    row_terms, row_start = cast_pointer(block, np.float32), leaf.row_start
     while mask:
         lane = find_first_bit(mask)
         mask &= mask - 1
@@ -124,14 +160,14 @@ def append_candidates(
         count += 1
         candidate.slot, candidate.row = slot_index, row
         if has_residuals:
-            candidate.score = term + (sums[lane] - row_terms[lane])
+            candidate.score = sums[lane] - row_terms[lane]
         else:
-            candidate.score, candidate.error = term + sums[lane], leaf.error
+            candidate.score, candidate.error = sums[lane], leaf.error
     return count
 
 
 @compile_function
-def _encode_offset(
+def encode_offset(
     search: StructPointer, partition: StructPointer, cell_index: int, slot_index: int
 ) -> None:
     """Quantize the query's offset from the center. Most slots never have a candidate to need it."""
@@ -144,6 +180,15 @@ def _encode_offset(
     code_sum, _, error = quantize_values(offsets, width, scale, codes)
     slot.nibble_factor, slot.nibble_bias = -2 * scale, -NIBBLE_MIDPOINT * code_sum
     slot.nibble_error, slot.has_offset_codes = 2 * (error + slot.error) * ROUND_UP, True
+
+
+@compile_inline
+def score_residual(
+    slot: StructPointer, product: Any, squared_norm: Any, scale: Any, residual_norm: Any
+) -> Any:
+    """Return what the 4-bit codes add to the score of one row, or of a vector of rows."""
+    score = squared_norm - slot.nibble_error * residual_norm
+    return score + (product + slot.nibble_bias) * (slot.nibble_factor * scale)
 
 
 @compile_function
@@ -172,16 +217,17 @@ def refine_candidates(
             slot_index, row = candidates[index].slot, candidates[index].row
             slot, residual = slots[slot_index], residuals[row]
             if not slot.has_offset_codes:
-                _encode_offset(search, partition, cell_index, int64(slot_index))
+                encode_offset(search, partition, cell_index, int64(slot_index))
             offsets = slot_offsets + slot_index * 2 * half_width
             product = multiply_nibbles(nibbles + row * half_width, offsets, half_width)
-            score = residual.squared_norm - slot.nibble_error * residual.residual_norm
-            score += (np.float32(product) + slot.nibble_bias) * (
-                slot.nibble_factor * residual.scale
+            score = candidates[index].score + score_residual(
+                slot,
+                np.float32(product),
+                residual.squared_norm,
+                residual.scale,
+                residual.residual_norm,
             )
-            score += candidates[index].score
-            reach = slot.reach + residual.error
-            if score <= reach * reach:
+            if score <= get_score_limit(slot, residual.error):
                 survivor = candidates[survivor_count]
                 survivor.slot, survivor.row = slot_index, row
                 survivor.score, survivor.error = score, residual.error

@@ -5,7 +5,9 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.search.cancellation import poll_cancellation
 from refbank.search.compiler import compile_function, compile_inline
+from refbank.search.dense_refinement import DENSE_LEAF_COST, DENSE_SLOT_COST, refine_leaf
 from refbank.search.layout import (
     LEAF_ROWS,
     get_leaf_block,
@@ -16,6 +18,7 @@ from refbank.search.refinement import append_candidates, refine_candidates
 from refbank.search.simd import (
     Vector,
     compare_at_most,
+    count_bits,
     load_vector,
     prefetch_units,
 )
@@ -23,8 +26,8 @@ from refbank.search.stages import scan_stage
 from refbank.search.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.workspace import (
     CANDIDATE_THRESHOLD,
+    get_score_limit,
     get_slot_stage,
-    is_cancelled,
 )
 
 PREFETCH_DISTANCE_BYTES = 6144
@@ -44,12 +47,12 @@ def _count_prefetched_bytes(cell: StructPointer, visitor_count: int) -> int:
 def _compute_scores(
     workspace: StructPointer, cell: StructPointer, block: Pointer, slot_index: int, sums: Pointer
 ) -> Vector:
-    """Return the rows' squared code distances from their `sums` after the last stage."""
+    """Return the rows' scores from their `sums` after the last stage."""
     stage = cell.stage_count - 1
     header = block + get_stage_offset(stage, get_stage_axes(cell, stage)[0])
     factor = get_slot_stage(workspace, cell, stage, slot_index).tail_factor
     scores = load_vector(cast_pointer(header, np.float32), LEAF_ROWS) * factor
-    return scores + load_vector(sums, LEAF_ROWS) + workspace.slots[slot_index].term
+    return scores + load_vector(sums, LEAF_ROWS)
 
 
 @compile_inline
@@ -61,7 +64,7 @@ def score_leaf(
     slot_index: int,
     upcoming: Pointer,
 ) -> Vector:
-    """Return one slot's squared code distances to the leaf's rows, and prefetch `upcoming`."""
+    """Return one slot's scores for the leaf's rows, and prefetch `upcoming`."""
     for stage in range(cell.stage_count):
         first_axis, axis_count = get_stage_axes(cell, stage)
         target = upcoming + get_stage_offset(stage - 1, first_axis)
@@ -87,9 +90,9 @@ def _select_rows(
         workspace.slots[slot_index],
         _compute_scores(workspace, cell, block, slot_index, sums),
     )
-    reach, seed_lane = slot.reach + leaf.error, slot.seed_row - leaf.row_start
+    limit, seed_lane = get_score_limit(slot, leaf.error), slot.seed_row - leaf.row_start
     seed_mask = 1 << seed_lane if 0 <= seed_lane < LEAF_ROWS else 0
-    return int(compare_at_most(scores, reach * reach) & ~seed_mask)
+    return int(compare_at_most(scores, limit) & ~seed_mask)
 
 
 @compile_function
@@ -110,6 +113,8 @@ def scan_visits(
     for index in range(min(lead, visit_count)):
         prefetch_units(blocks + visits[index].leaf * block_bytes, head_bytes)
     for index in range(visit_count):
+        if poll_cancellation(search):
+            return
         visit, upcoming = visits[index], visits[min(index + lead, visit_count - 1)]
         leaf_index, block = chunk.leaf_start + visit.leaf, blocks + visit.leaf * block_bytes
         leaf, target = segment.leaves[leaf_index], blocks + upcoming.leaf * block_bytes
@@ -125,17 +130,23 @@ def scan_visits(
             slots, byte_count = workspace.survivors, 0
             if not count:
                 break
+        saving = 0
         for position in range(count):
             slot_index = int64(slots[position])
             sums = workspace.scan_sums + slot_index * LEAF_ROWS
             rows = _select_rows(workspace, cell, leaf, block, slot_index, sums)
             rows &= segment.live_masks[leaf_index]
+            workspace.row_masks[position] = rows
+            saving += max(count_bits(rows) - DENSE_SLOT_COST, 0)
+        if saving > DENSE_LEAF_COST and cell.has_residuals:
+            refine_leaf(search, partition, segment, leaf, block, count)
+        for position in range(count):
+            slot_index, rows = int64(slots[position]), workspace.row_masks[position]
+            sums = workspace.scan_sums + slot_index * LEAF_ROWS
             candidate_count = append_candidates(
                 workspace, cell, leaf, block, slot_index, sums, rows, candidate_count
             )
         if candidate_count >= CANDIDATE_THRESHOLD:
             refine_candidates(search, partition, segment, cell_index, candidate_count)
             candidate_count = 0
-            if is_cancelled(search):
-                return
     refine_candidates(search, partition, segment, cell_index, candidate_count)

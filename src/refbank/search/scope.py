@@ -5,17 +5,20 @@ from __future__ import annotations
 import threading
 import weakref
 from collections.abc import Sequence
+from functools import cached_property
 
 from refbank.search.homes import NO_HOMES
 from refbank.search.layout import PART
-from refbank.search.part import Part
+from refbank.search.part import Part, group_parts
+from refbank.search.strata import NormRange
 from refbank.search.structs import Struct
+from refbank.search.ties import TiedRows
 
-_scopes: dict[tuple[int, ...], Scope] = {}
+_scopes: dict[tuple[int, ...], tuple[list[Scope], list[weakref.ref[Part]]]] = {}
 
 
 class Scope:
-    """Holds the parts' arrays but not the parts, and leaves the cache when any of them is freed."""
+    """The parts of one stratum. It holds their arrays, but not the parts themselves."""
 
     def __init__(self, parts: Sequence[Part]) -> None:
         self.partitions = [part.partition for part in parts]
@@ -29,11 +32,19 @@ class Scope:
         )
         self.homes, self.query_count = NO_HOMES, 0
         self.home_lock = threading.Lock()  # held for good by the thread that measures the homes
-        key, scopes = tuple(map(id, parts)), _scopes
-        self._references = [weakref.ref(part, lambda _: scopes.pop(key, None)) for part in parts]
+        lows, medians, highs = zip(*(part.norm_range for part in parts), strict=True)
+        self.norm_range = NormRange(min(lows), medians[0], max(highs))
+        self._segments = [segment for part in parts for segment in part.segments]
+
+    @cached_property
+    def tied_rows(self) -> TiedRows:
+        return TiedRows(self._segments)
 
 
-def get_scope(parts: Sequence[Part]) -> Scope:
-    """Return the scope of at least one part."""
-    key = tuple(map(id, parts))
-    return _scopes.get(key) or _scopes.setdefault(key, Scope(parts))
+def get_scopes(parts: Sequence[Part]) -> list[Scope]:
+    """Return one scope for each stratum of `parts`. They leave the cache when a part is freed."""
+    key, scopes = tuple(map(id, parts)), _scopes
+    if (entry := scopes.get(key)) is None:
+        references = [weakref.ref(part, lambda _: scopes.pop(key, None)) for part in parts]
+        entry = scopes.setdefault(key, (list(map(Scope, group_parts(parts))), references))
+    return entry[0]

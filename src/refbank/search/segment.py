@@ -24,6 +24,7 @@ from refbank.search.layout import (
 )
 from refbank.search.ordering import order_rows
 from refbank.search.partition import Indices, Partition
+from refbank.search.strata import NormRange, compute_norms
 from refbank.search.structs import allocate_aligned, create_struct
 from refbank.search.threads import (
     MIN_THREAD_ROWS,
@@ -50,6 +51,7 @@ class Segment:
     row_ids: VectorIds
     radii: NDArray[np.float32]
     id_order: NDArray[np.int32]
+    norm_range: NDArray[np.float64]  # a `NormRange` that includes the removed rows
     supports: NDArray[np.float32] | None = None  # if the partition has separators
 
     @cached_property
@@ -161,6 +163,7 @@ def encode_segment(
         row_ids=ordered_ids,
         radii=radii,
         id_order=np.argsort(ordered_ids).astype(np.int32),
+        norm_range=np.array(NormRange.measure(compute_norms(vectors))),
     )
     leaf_boxes = np.empty((len(leaves), 2, BOX_AXES), np.float32)
     leaf_boxes[:, 0], leaf_boxes[:, 1] = np.inf, -np.inf

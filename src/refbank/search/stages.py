@@ -28,7 +28,7 @@ from refbank.search.simd import (
     store_vector,
 )
 from refbank.search.structs import Pointer, StructPointer, cast_pointer
-from refbank.search.workspace import SLOT_STAGE, SLOT_STAGE_BYTES, get_slot_stage
+from refbank.search.workspace import SLOT_STAGE, SLOT_STAGE_BYTES, get_score_limit, get_slot_stage
 
 
 class Stage(NamedTuple):
@@ -67,8 +67,7 @@ def _test_rows(slot_index: int, record: StructPointer, products: Vector, stage: 
     """Write the slot's sums. Return a positive mask if any row is within its reach, or else 0."""
     sums = convert_to_float(products) * (record.factor * stage.scale)
     sums += load_vector(stage.previous_sums + slot_index * stage.previous_stride, LEAF_ROWS)
-    reach = record.reach + stage.error
-    limit, tail_factor = reach * reach - record.term, record.tail_factor
+    limit, tail_factor = get_score_limit(record, stage.error), record.tail_factor
     store_vector(stage.sums + slot_index * LEAF_ROWS, sums)
     return int(compare_at_most(fold_minimum(stage.tail_norms * tail_factor + sums), limit))
 

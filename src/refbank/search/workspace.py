@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from collections import deque
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
-from numba import float32, float64, int8, int32, int64
+from numba import float32, float64, int8, int32, int64, uint8
 from numba.types import CPointer
 
 from refbank.search.centers import CENTER_BATCH_ROWS, CENTER_BUFFERS, allocate_center_buffers
@@ -18,11 +19,11 @@ from refbank.search.layout import (
     MAX_STAGE_COUNT,
     PANEL_AXES,
     PART,
+    RESIDUAL,
     SKETCH_AXES,
     get_stage_axes,
 )
 from refbank.search.projection import PROJECTION, allocate_projection
-from refbank.search.simd import load_atomically
 from refbank.search.structs import (
     Struct,
     StructPointer,
@@ -53,7 +54,12 @@ QUERY = StructType(
 # A query projected into the current cell.
 SLOT = StructType(
     "Slot",
-    reach=float32,  # the query's bound plus `error`
+    squared_norm=float64,  # of the offset from the center if the query is far, or else 0
+    limit=float32,  # With `slope`, the largest score of a row within reach; see `get_score_limit`.
+    slope=float32,
+    box_limit=float32,  # the largest squared distance of a box within reach
+    box_scale=float32,  # of the point that is compared with boxes; below 1 for a very far query
+    cell_radius=float32,
     term=float32,
     residual_low=float32,
     residual_high=float32,
@@ -67,12 +73,11 @@ SLOT = StructType(
     query=int32,
     seed_row=int32,  # already verified in the current segment, or -1
     best_candidate=int32,
-    padding=int32,
     has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
 # All that one stage of a scan reads of a slot. The int8 codes of the stage's axes follow it.
 SLOT_STAGE = StructType(
-    "SlotStage", factor=float32, bias=int32, tail_factor=float32, reach=float32, term=float32
+    "SlotStage", factor=float32, bias=int32, tail_factor=float32, limit=float32, slope=float32
 )
 SLOT_STAGE_BYTES = 32
 # One leaf to scan for the slots in `visitors[start:end]`.
@@ -118,6 +123,9 @@ WORKSPACE = StructType(
     visits=VISIT,
     visitors=CPointer(int32),
     scan_sums=CPointer(float32),  # [slot][row of the current leaf]
+    row_masks=CPointer(int64),  # for each survivor, its candidates in the current leaf
+    leaf_residuals=CPointer(float32),  # [field of RESIDUAL][row]
+    leaf_nibbles=CPointer(uint8),  # [width / 4][row][4], one byte for each 4-bit code
     candidates=CANDIDATE,
     survivors=CPointer(int32),  # the slots that passed the latest stage
     pending=CPointer(int32),
@@ -136,7 +144,7 @@ SEARCH = StructType(
     queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
-    cancellation_flag=CPointer(int64),  # set by another thread
+    cancellation_flags=CPointer(int64),  # set by another thread
 )
 
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
@@ -154,9 +162,13 @@ def get_slot_stage(
 
 
 @compile_inline
-def is_cancelled(search: StructPointer) -> bool:
-    """Return whether the kernel may skip any work, because its caller will discard the result."""
-    return bool(load_atomically(search.cancellation_flag) != 0)
+def get_score_limit(slot: StructPointer, error: Any) -> Any:
+    """Return the largest score of a row within reach of a `SLOT` or a `SLOT_STAGE`.
+
+    A score is a squared code distance without the query's own term, and `error` is the row's.
+    It may be a vector of several rows' errors.
+    """
+    return slot.limit + error * (slot.slope + error)
 
 
 def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
@@ -191,6 +203,9 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         visits=VISIT.allocate(VISIT_THRESHOLD + BOX_LANES),
         visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 16, np.int32),
         scan_sums=allocate_aligned(BATCH_QUERIES * LEAF_ROWS, np.float32),
+        row_masks=allocate_aligned(BATCH_QUERIES, np.int64),
+        leaf_residuals=allocate_aligned(len(RESIDUAL.fields) * LEAF_ROWS, np.float32),
+        leaf_nibbles=allocate_aligned(width * LEAF_ROWS, np.uint8),
         candidates=CANDIDATE.allocate(_CANDIDATE_CAPACITY),
         survivors=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         pending=allocate_aligned(_CANDIDATE_CAPACITY, np.int32),

@@ -1,0 +1,92 @@
+"""Each vector operation that is an LLVM intrinsic or uses a lane mask equals NumPy's result."""
+
+import numba
+import numpy as np
+import pytest
+from numba.extending import intrinsic
+from numpy.testing import assert_array_equal
+
+from refbank.search import simd
+from refbank.search.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
+
+
+@intrinsic
+def get_pointer(typing_context, array):
+    def generate_code(context, builder, signature, values):
+        return context.make_array(array)(context, builder, values[0]).data
+
+    return numba.types.CPointer(array.dtype)(array), generate_code
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(0)
+
+
+def test_selection_by_mask_keeps_the_order_also_in_place(rng):
+    @numba.njit
+    def select_values(values, masks, mask, count):
+        pointer = get_pointer(values)
+        return simd.select_by_mask(pointer, pointer, get_pointer(masks), mask, count)
+
+    for count in range(70):
+        for mask in 1, 0x8000, -1:
+            values, masks = rng.integers(2**16, size=(2, count + 16), dtype=np.int32)
+            expected = values[:count][masks[:count] & mask != 0]
+            assert_array_equal(values[: select_values(values, masks, mask, count)], expected)
+
+
+def test_prefix_load_zeroes_the_other_lanes(rng):
+    @numba.njit
+    def copy_prefix(target, source, count):
+        simd.store_vector(get_pointer(target), simd.load_prefix(get_pointer(source), count))
+
+    source, target = rng.standard_normal((2, 16), np.float32)
+    for count in range(-20, 20):
+        copy_prefix(target, source, count)
+        assert_array_equal(target, np.where(np.arange(16) < count, source, 0))
+
+
+@pytest.mark.parametrize("lane_count", [16, 64])
+def test_masks_reductions_and_rounding(rng, lane_count):
+    @numba.njit
+    def apply_operations(values, masked, rounded):
+        vector = simd.load_vector(get_pointer(values), lane_count)
+        mask = simd.compare_at_most(vector, values[3])
+        simd.store_vector(get_pointer(masked), simd.mask_with_infinity(vector, mask))
+        simd.store_vector(get_pointer(rounded), simd.round_lanes(vector))
+        return (
+            simd.reduce_sum(vector),
+            simd.reduce_minimum(vector),
+            simd.reduce_minimum(simd.fold_minimum(vector)),
+            simd.reduce_maximum(simd.clear_signs(vector)),
+            simd.count_bits(mask),
+            simd.find_first_bit(mask),
+        )
+
+    masked, rounded = np.empty(lane_count, np.float32), np.empty(lane_count, np.int8)
+    for values in rng.integers(-500, 500, (100, lane_count)).astype(np.float32) / 4:
+        is_set = values <= values[3]
+        reductions = values.sum(), values.min(), values.min(), np.abs(values).max()
+        results = apply_operations(values, masked, rounded)
+        assert results == (*reductions, is_set.sum(), is_set.argmax())
+        assert_array_equal(masked, np.where(is_set, values, np.inf))
+        assert_array_equal(rounded, np.rint(values))
+
+
+def test_integer_products(rng):
+    @numba.njit
+    def multiply_codes(matrix, query, products):
+        codes, biases = get_pointer(query), (np.int32(7),)
+        (sums,) = multiply_tile(get_pointer(matrix), 64, 128, (codes,), biases, None, 0)
+        simd.store_vector(get_pointer(products), simd.convert_to_float(sums))
+        return multiply_nibbles(get_pointer(matrix), codes, 64)
+
+    products = np.empty(64, np.float32)
+    for _ in range(20):
+        matrix = rng.integers(256, size=(32, 64, 4), dtype=np.uint8)
+        query = rng.integers(-QUERY_CODE_LIMIT, QUERY_CODE_LIMIT + 1, 128)
+        packed = matrix.ravel()[:64]
+        nibble_product = multiply_codes(matrix, query.astype(np.int8), products)
+        assert nibble_product == np.append(packed & 15, packed >> 4) @ query
+        assert_array_equal(products, 7 + np.einsum("ijk,ik->j", matrix, query.reshape(32, 4)))

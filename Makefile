@@ -10,7 +10,7 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test test-alerts benchmark lint install etcd chromium clean
+.PHONY: demo test test-alerts test-arm benchmark lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -38,6 +38,22 @@ test-alerts: export PATH := $(PATH):$(CURDIR)/.tools/prometheus/root/usr/bin
 test-alerts:
 	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
+
+# Compiling the kernels under emulation takes ten minutes for each CPU; use `make -j4 test-arm`.
+ARM_DIRECTORY ?= .tools/arm
+ARM_CPUS := neoverse-n1 neoverse-v1 neoverse-n2 neoverse-v2
+# The other search tests start Python processes, which the emulator does not follow.
+ARM_TESTS := simd self_check cancellation far_data index exactness separators
+
+test-arm: $(ARM_CPUS:%=test-arm-%)
+
+test-arm-%: $(ARM_DIRECTORY)/installed
+	scripts/run-on-arm $(ARM_DIRECTORY) $* -m pytest -q -p no:cacheprovider --timeout=0 \
+	  $(ARM_TESTS:%=tests/search/test_%.py) -k 'not memory_stays' $(PYTEST_ARGUMENTS)
+
+$(ARM_DIRECTORY)/installed: .venv/installed-test
+	scripts/provide-arm-emulator $(ARM_DIRECTORY) $(BIN)/python
+	touch $@
 
 lint: .venv/installed-test
 	$(BIN)/ruff check

@@ -10,12 +10,15 @@ import sys
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import psutil
 
 from refbank.errors import UnavailableError
+from refbank.files import AtomicFile
 from refbank.memory import read_total_memory_bytes
+from refbank.server.concurrency import start_background_task
 
 _IDLE_SECONDS = 90.0
 _MAX_STOPPED_SECONDS = 5
@@ -29,9 +32,23 @@ class _Worker:
     part_type: str = ""  # whose bank it has cached
     idle_since: float = 0.0
 
+    def _list_partial_files(self) -> list[Path]:
+        """Unlike `psutil.Process.open_files`, this does not touch a disk that may have stalled."""
+        paths = []
+        with contextlib.suppress(OSError):
+            for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    paths.append(link.readlink())
+        return [path for path in paths if path.suffix == AtomicFile.SUFFIX]
+
     def kill(self) -> None:
+        """Also delete the blob that it is writing, which would stay until the node restarts."""
+        paths = self._list_partial_files() if self.process.returncode is None else []
         with contextlib.suppress(ProcessLookupError):
             self.process.kill()
+        for path in paths:
+            deletion = asyncio.to_thread(path.unlink, missing_ok=True)
+            start_background_task(deletion, "deleting a partial blob")
 
     async def call_function(self, request: bytes) -> Any:
         assert self.process.stdin is not None and self.process.stdout is not None

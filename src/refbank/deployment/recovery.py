@@ -20,9 +20,15 @@ import msgspec
 
 from refbank.deployment.certificates import create_authority, issue_node_certificate
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
-from refbank.errors import ConflictError, InvalidInputError, RefbankError, UnavailableError
+from refbank.errors import (
+    ConflictError,
+    ForeignClusterError,
+    InvalidInputError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.files import lock_directory, sync_directory, write_file_atomically
-from refbank.protocol.credentials import issue_credential
+from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
@@ -48,6 +54,15 @@ from refbank.server.cluster.peers import (
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
+from refbank.server.identity.label import (
+    FOREIGN_DISK_ADVICE,
+    check_own_disk,
+    load_identity,
+    load_label,
+)
+from refbank.server.identity.standing import IdentityReport
+from refbank.server.identity.store import check_store_records, confine_store
+from refbank.server.identity.survey import Survey, create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.tail import Entry, get_contribution_id
@@ -99,6 +114,7 @@ class _Recovery:
     def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
         self._config, self._transport, self._work_directory = config, transport, work_directory
         self._catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self._identity = load_identity(config)
         self._node_state = NodeState(
             boot_id="recovery",
             node_id=config.node_id,
@@ -183,9 +199,26 @@ class _Recovery:
                 self._directories[node_id] = directory
                 self._catalog.apply_update(catalog.create_update((0, 0)))
 
+    async def _check_own_cluster(self) -> None:
+        """Refuse a disk of another cluster than the one that runs at the members' addresses."""
+        survey, own = Survey(self._config), IdentityReport(identity=self._identity)
+        try:
+            reports = await survey.collect_reports(self._catalog.list_members(), own)
+        finally:
+            await survey.transport.close()
+        for node_id, report in reports.items():
+            cluster_id = get_cluster_id(report.identity)
+            if report.has_quorum and not self._identity.includes_state(cluster_id):
+                raise ConflictError(
+                    f"data_directory={self._config.data_directory} belongs to "
+                    f"{format_cluster(self._identity)}, but {node_id} has a quorum of "
+                    f"{format_cluster(report.identity)}; {FOREIGN_DISK_ADVICE}"
+                )
+
     async def _check_preconditions(
         self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
     ) -> None:
+        await self._check_own_cluster()
         running_ids = await self._collect_catalogs()
         if self._sqlite_file is not None:
             if running_ids:
@@ -202,6 +235,7 @@ class _Recovery:
         if self._sqlite_file is not None:
             return
         store = open_metadata_store(self._config, self._catalog.list_members)
+        store = confine_store(store, self._config)
         try:
             await store.transact()
         except UnavailableError:
@@ -221,7 +255,7 @@ class _Recovery:
                 # After a crash, etcd's database can be ahead of its log. etcd then takes each new
                 # log entry for one that it has already applied, so the read must bypass the log.
                 prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS]
-                return (await store.read_cached(prefixes)).records
+                records = (await store.read_cached(prefixes)).records
         except OutdatedFileError:
             return {}
         except UnavailableError as error:
@@ -229,6 +263,11 @@ class _Recovery:
                 f"cannot read {path}: {error}. Choose another node, or move that path away to "
                 "recover without the list of credentials and the held uploads"
             ) from error
+        try:
+            check_store_records(records, self._identity, str(path))
+        except ForeignClusterError as error:
+            raise ConflictError(f"{error}. Choose another node, or move that path away") from error
+        return records
 
     async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
@@ -346,8 +385,13 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
     config = apply_assigned_roles(config)
     if not config.member.is_voter:
         raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
-    token = issue_credential(config.read_secret(), "node", config.node_id).token
-    transport = Transport(token, config.ca_certificate)
+    check_own_disk(config)
+    if load_label(config).identity is None:
+        raise ConflictError(
+            f"data_directory={config.data_directory} is empty; choose a node whose disk survived, "
+            "or restore a backup"
+        )
+    transport = create_node_transport(config)
     # The new store is renamed into position, so it is built on the same file system.
     sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
     parent = sqlite_file.parent if sqlite_file else config.data_directory

@@ -28,6 +28,8 @@ from refbank.server.identity.store import confine_store
 from refbank.server.identity.survey import create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
+from refbank.server.ledger.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
@@ -71,7 +73,7 @@ class Node:
         )
         self.identity = IdentityMonitor(config, self.coordinator)
         self.archives = Archives(
-            config.data_directory / "part-types", self.coordinator, self.transport
+            config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self.transport
         )
         self.admission = (
             None
@@ -101,11 +103,15 @@ class Node:
         self.reporter.add_problem_source(self.station_reports.list_problems)
         if self.admission is not None:
             self.reporter.add_problem_source(self.admission.list_etcd_problems)
+            self.reporter.add_problem_source(self.admission.list_sqlite_problems)
+            self.reporter.add_problem_source(self.coordinator.list_problems)
 
         self.backlog, self._workers = Backlog(self.coordinator, merge_thread_count), WorkerPool()
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )
+        self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
+        self.reporter.add_problem_source(self.orphans.list_problems)
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
@@ -189,6 +195,7 @@ class Node:
                 self.admission.run(),
                 run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
+                run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),

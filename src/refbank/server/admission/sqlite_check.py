@@ -16,6 +16,7 @@ from refbank.server.admission.state import StateFile
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Position, decode_epoch
 from refbank.server.config import NodeConfig, read_node_config
+from refbank.server.identity.label import belongs_to_cluster, load_identity
 from refbank.storage.metadata import MetadataStore
 from refbank.storage.sqlite_guard import OutdatedFileError, create_outdated_error
 
@@ -25,13 +26,18 @@ logger = logging.getLogger(__name__)
 
 
 def list_data_directories(config: NodeConfig) -> dict[str, Path]:
-    """Return, by node ID, the data directory of each node that shares the SQLite file."""
+    """Return, by node ID, the data directory of each node that shares the SQLite file.
+
+    Directories that hold the state of another cluster are omitted.
+    """
     assert config.sqlite_file is not None
     sqlite_file, directories = config.sqlite_file.resolve(), {}
+    identity = load_identity(config)
     for path in sorted(config.sqlite_file.parent.glob("nodes/*/node.toml")):
         with contextlib.suppress(RefbankError, OSError):
             other = read_node_config(path)
-            if other.sqlite_file is not None and other.sqlite_file.resolve() == sqlite_file:
+            is_sharing = other.sqlite_file and other.sqlite_file.resolve() == sqlite_file
+            if is_sharing and belongs_to_cluster(other.data_directory, identity):
                 directories[other.node_id] = other.data_directory
     return directories | {config.node_id: config.data_directory}
 

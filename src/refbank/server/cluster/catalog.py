@@ -57,6 +57,12 @@ def decode_identity(records: Mapping[str, Record]) -> ClusterIdentity | None:
     return msgspec.json.decode(record.value, type=ClusterIdentity) if record else None
 
 
+def decode_position(records: Mapping[str, Record]) -> Position:
+    """Return the position of one read of the whole `catalog/` prefix."""
+    revisions = (r.revision for key, r in records.items() if key.startswith(keys.CATALOG))
+    return decode_epoch(records), max(revisions, default=0)
+
+
 class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     """The records written after `after_revision`, up to `position`."""
 
@@ -109,10 +115,8 @@ class Catalog:
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
         snapshot = {key: record for key, record in records.items() if key.startswith(keys.CATALOG)}
-        epoch = decode_epoch(snapshot)
-        revision = max((record.revision for record in snapshot.values()), default=0)
         self.apply_update(
-            CatalogUpdate(position=(epoch, revision), after_revision=0, records=snapshot)
+            CatalogUpdate(position=decode_position(snapshot), after_revision=0, records=snapshot)
         )
 
     def apply_update(self, update: CatalogUpdate | None) -> None:

@@ -12,9 +12,9 @@ import msgspec
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Member, PartType
+from refbank.protocol.messages import Member, PartType, Problem
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
+from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position, decode_position
 from refbank.server.cluster.peers import NodeState, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.storage.metadata import MetadataStore, TransactionResult
@@ -31,6 +31,7 @@ class Coordinator:
         self.catalog, self.peers, self._store = catalog, peers, store
         self._store_has_quorum = store_has_quorum
         self._polled_revision = -1
+        self._outdated_problem: Problem | None = None
 
     @property
     def store(self) -> MetadataStore:
@@ -63,6 +64,22 @@ class Coordinator:
                 return
         raise UnavailableError(f"no quorum: {admitted_count} of {len(voters)} voting nodes are up")
 
+    def list_problems(self) -> list[Problem]:
+        return [self._outdated_problem] if self._outdated_problem else []
+
+    async def _check_store_position(self, known: Position) -> None:
+        """Refuse a store that has lost commits which this node knows of, as on a majority of old
+        disks. Its heads would issue their version numbers again."""
+        position = decode_position((await self.store.transact(reads=[keys.CATALOG])).records)
+        self._outdated_problem = None
+        if position < known:
+            message = (
+                f"the metadata store's catalog has (epoch, revision)={position}, but a node has "
+                f"seen {known}; stop the voting nodes and run `refbank cluster recover`"
+            )
+            self._outdated_problem = Problem("metadata_outdated", "catalog", message)
+            raise UnavailableError(message)
+
     async def write_catalog(
         self,
         conditions: Mapping[str, int | bytes],
@@ -72,6 +89,7 @@ class Coordinator:
     ) -> TransactionResult:
         """Run a transaction that changes the catalog, and tell `recipients` (default: all)."""
         position = self.catalog.position
+        await self._check_store_position(position)
         result = await self.transact(
             conditions=conditions,
             puts={**puts, keys.CATALOG_CHANGED: b"1"},

@@ -24,6 +24,7 @@ from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.scoring.memory import MemoryGuard
 from refbank.server.scoring.threads import run_at_low_priority
+from refbank.server.scoring.version_selection import Candidate, select_version
 from refbank.storage.blobs import MissingBlobError
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
@@ -65,27 +66,18 @@ class BankReplica:
     def select_version(
         self, query: ScoreQuery, shards: Sequence[int]
     ) -> tuple[Manifest, list[ExactIndex]] | None:
-        """Return the newest loaded version that satisfies `query` and has all of `shards`.
-
-        A draft qualifies only if the query names its digest, which a caller can have learned
-        only from a commit that this node has not yet heard of.
-        """
-        candidates = sorted(self._versions.values(), key=lambda v: -v.manifest.version)
-        for loaded in candidates:
-            manifest = loaded.manifest
-            if not loaded.is_committed and manifest.digest != query.digest:
-                continue
-            if query.version is not None:
-                matches = manifest.version == query.version
-            else:
-                newest = self.current.manifest.version if self.current else manifest.version
-                matches = manifest.version >= max(query.min_version or 0, newest) and (
-                    self.current is not None or manifest.digest == query.digest
-                )
-            if matches and (indexes := loaded.get_indexes(shards)) is not None:
-                loaded.used_at = time.monotonic()
-                return manifest, indexes
-        return None
+        """Return the version that answers `query`, and its indexes of `shards`."""
+        indexes = {
+            Candidate(loaded.manifest.version, digest, loaded.is_committed): found
+            for digest, loaded in self._versions.items()
+            if (found := loaded.get_indexes(shards)) is not None
+        }
+        current_version = self.current.manifest.version if self.current else None
+        if (selected := select_version(indexes, query, current_version)) is None:
+            return None
+        loaded = self._versions[selected.digest]
+        loaded.used_at = time.monotonic()
+        return loaded.manifest, indexes[selected]
 
     async def find_manifest(self, version: int) -> Manifest:
         """Return a committed manifest: from memory, this node's history or a storage node."""

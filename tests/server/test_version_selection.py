@@ -2,7 +2,6 @@ import os
 import signal
 import time
 
-import numpy as np
 import pytest
 
 from refbank import Client

@@ -55,7 +55,13 @@ class SearchPool:
         with self._lock:
             self._queue.advance_time(now := time.monotonic())
             yield now
+            states = [(search, search.is_paused) for search in self._queue.started]
             slices = [search.slices.popleft() for search in self._queue.schedule_slices(now)]
+            for search, was_paused in states:
+                if search.is_paused and not was_paused:
+                    search.cancellation.pause()
+                elif was_paused and not search.is_paused:
+                    search.cancellation.resume()
         if frees_thread and slices:
             self._successor.function = slices.pop()
         for function in slices:

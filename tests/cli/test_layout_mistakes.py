@@ -1,8 +1,11 @@
 """An operator's misspelled names, and the status of a cluster that lacks redundancy."""
 
+import resource
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pytest
 
 from refbank.deployment.topology import NodeSpec
@@ -53,6 +56,19 @@ def test_part_types_and_sites_differ_by_more_than_case(admin_cli, cluster):
         cluster.create_client().configure_part_type("door", PartTypeSettings(sites=("MAIN",)))
 
 
+def test_a_backup_with_similar_names_is_restored(cli, tmp_path):
+    with LocalCluster(tmp_path / "old", 1) as old, LocalCluster(tmp_path / "new", 1) as new:
+        client, settings = old.create_client(), PartTypeSettings(sites=("MAIN",))
+        for name in ("lid", "Lid"):
+            client.create_part_type(name, 16, is_restored=True)
+            client.configure_part_type(name, settings, is_restored=True)
+        cli.read_text("backup", "backup", "--config", old.client_config_path)
+        cli.read_text("restore", "backup", "--config", new.client_config_path)
+        restored = new.create_client().list_part_types()
+        assert [(p.name, p.settings) for p in restored] == [("Lid", settings), ("lid", settings)]
+        assert new.create_client().create_part_type("Lid", 16) == restored[0]
+
+
 def test_one_spelling_of_a_subject_wins_until_it_is_revoked(cluster):
     client, subjects = cluster.create_client(), ["p01-s07", "P01-s07", "p01-S07", "P01-S07"]
     with ThreadPoolExecutor() as executor:
@@ -82,3 +98,28 @@ def test_a_group_of_one_node_is_reported_and_gets_no_part_type(admin_cli, cluste
         assert lines[1].split()[:2] == ["group_without_majority", "archive"]
     finally:
         client.remove_member(member.node_id)
+
+
+def test_a_disk_that_cannot_write_is_reported_until_it_can(admin_cli, cluster):
+    def wait_for_problems(expected):
+        deadline = time.monotonic() + 120
+        while True:
+            problems = {
+                (p["kind"], p["subject"]) for p in admin_cli.read_json("status")["problems"]
+            }
+            if problems == expected:
+                return
+            assert time.monotonic() < deadline, problems
+            time.sleep(0.2)
+
+    process = psutil.Process(cluster.get_process_id(2))
+    process.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    wait_for_problems(
+        {
+            ("disk_not_writable", "node-2"),
+            ("group_without_redundancy", "main"),
+            ("quorum_without_redundancy", "voters"),
+        }
+    )
+    process.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    wait_for_problems(set())

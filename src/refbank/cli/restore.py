@@ -115,8 +115,11 @@ async def _restore_entries(
                 extractor_id=part_type.extractor_id,
                 epsilon=part_type.epsilon,
                 shard_count=part_type.shard_count,
+                is_restored=True,
             )
-            await asyncio.to_thread(client.configure_part_type, part_type.name, part_type.settings)
+            await asyncio.to_thread(
+                client.configure_part_type, part_type.name, part_type.settings, is_restored=True
+            )
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest)

@@ -17,6 +17,7 @@ def assert_promises_hold(tmp_path, options, fault_names):
     assert report.violations == [], f"see {tmp_path}/run/faults.log"
     assert report.fault_counts.keys() == set(fault_names)
     assert report.version_count > len(fault_names)
+    return report
 
 
 def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names):
@@ -84,6 +85,19 @@ class TestStationsOnSqlite:
         ]
         options = RunOptions(seed=3, metadata="sqlite", node_count=3)
         assert_promises_hold(tmp_path, options, fault_names)
+
+
+class TestFaultyStation:
+    def test_promises_hold(self, tmp_path):
+        fault_names = [
+            "kill_all",
+            "break_camera",
+            "kill@ingest-after-hold",
+            "kill@review-after-rejection",
+            "empty_disks",
+        ]
+        report = assert_promises_hold(tmp_path, RunOptions(seed=9, node_count=3), fault_names)
+        assert min(report.review_counts.values()) > 0, report.review_counts
 
 
 class TestPartitions:

@@ -10,13 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from refbank.errors import RefbankError
+from refbank.errors import HeldForReviewError, RefbankError
 from refbank.testing.faults.part_types import (
     INSPECTED,
     PART_TYPES,
     SUMMARY_PART_TYPES,
     WorkloadPartType,
 )
+from refbank.testing.faults.review_load import approve_healthy_uploads
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient, events
 
@@ -54,13 +55,18 @@ def publish_probe(client: RecordingClient, part_type: WorkloadPartType) -> int:
     """Submit a contribution, wait for its version, score on that, and return its number."""
     vectors = part_type.sample_vectors(np.random.default_rng(), 4)
     with require_success("P5", f"publishing to part_type={part_type.name}"):
-        receipt = client.submit_contribution(
-            part_type.name,
-            vectors,
-            station_id=f"probe-{uuid.uuid4().hex[:8]}",
-            sequence=1,
-            timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
-        )
+        try:
+            receipt = client.submit_contribution(
+                part_type.name,
+                vectors,
+                station_id=f"probe-{uuid.uuid4().hex[:8]}",
+                sequence=1,
+                timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
+            )
+        except HeldForReviewError as error:
+            receipt = client.approve_contribution(
+                part_type.name, error.contribution_id, timeout_seconds=LIVENESS_TIMEOUT_SECONDS
+            )
         version = client.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
         client.score_patches(part_type.name, vectors, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
     return version
@@ -82,9 +88,11 @@ def _settle_station(client: RecordingClient, history: HistoryWriter, plant: Plan
     """Sync until the station has nothing to send, and record what the bank must then cover."""
     with plant.open_station(client) as station:
         for _ in range(_MAX_SYNC_COUNT):
+            approve_healthy_uploads(client, INSPECTED, LIVENESS_TIMEOUT_SECONDS)
             version = publish_probe(client, INSPECTED)
             receipts, state = station.sync_contributions(), station.get_state()
-            has_work = state.waiting_patch_count or state.unsent_contribution_count
+            held = approve_healthy_uploads(client, INSPECTED, LIVENESS_TIMEOUT_SECONDS)
+            has_work = held or state.waiting_patch_count or state.unsent_contribution_count
             if not (receipts or has_work or state.last_sync_error):
                 history.record_event(
                     events.Coverage(
@@ -106,5 +114,6 @@ def complete_history(
         for plant in plants:
             _settle_station(client, history, plant)
         for part_type in PART_TYPES:
+            approve_healthy_uploads(client, part_type, LIVENESS_TIMEOUT_SECONDS)
             for version in range(1, publish_probe(client, part_type) + 1):
                 client.record_snapshot(part_type.name, version)

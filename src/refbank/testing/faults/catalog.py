@@ -11,6 +11,7 @@ from refbank.testing.faults import (
     membership_faults,
     network_faults,
     process_faults,
+    review_faults,
     station_faults,
 )
 from refbank.testing.faults.failpoint_faults import interrupt_at_failpoint, list_failpoints
@@ -91,6 +92,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     has_etcd = options.metadata == "etcd"
     groups: list[tuple[list[Fault], bool]] = [
         (_PORTABLE_FAULTS, True),
+        ([review_faults.break_camera], options.previous_release is None),
         (_ETCD_FAULTS, has_etcd),
         (_NETWORK_FAULTS, options.is_sandboxed),
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),

@@ -15,6 +15,7 @@ import numpy as np
 
 from refbank.errors import UnavailableError
 from refbank.protocol.config_files import ClientConfig
+from refbank.testing.faults.review_load import ReviewLoad
 from refbank.testing.faults.station_load import PlantDirectory, StationLoad
 from refbank.testing.faults.summary_load import SummaryLoad
 from refbank.testing.history import HistoryWriter, RecordingClient
@@ -52,10 +53,12 @@ def run_plant(config: ClientConfig, directory: Path, history_directory: Path, se
     """A restart needs a new `seed`, so that it does not repeat the previous uploads."""
     plant = PlantDirectory(directory)
     history = HistoryWriter(history_directory, plant.name)
+    node_clients = [create_recording_client(history, config, [url]) for url in config.endpoints]
+    reviews = ReviewLoad(f"{plant.name}-{seed}", node_clients)
     summaries = SummaryLoad(
         f"{plant.name}-{seed}",
         create_recording_client(history, config),
-        [create_recording_client(history, config, [url]) for url in config.endpoints],
+        node_clients,
         plant.report_progress,
     )
     stations = StationLoad(plant, history, lambda: create_recording_client(history, config))
@@ -69,7 +72,10 @@ def run_plant(config: ClientConfig, directory: Path, history_directory: Path, se
         (stations.sync_station, 2.0),
         (stations.sync_suspect_station, 5.0),
         *itertools.repeat((stations.inspect_part, 0.25), 2),
+        (reviews.review_healthy_uploads, 1.0),
     ]
+    if not plant.unscreened_marker_path.exists():
+        steps += [(reviews.send_faulty_upload, 3.0), (reviews.review_faulty_upload, 3.5)]
     for index, (step, interval_seconds) in enumerate(steps):
         rng = np.random.default_rng([seed, zlib.crc32(plant.name.encode()), index])
         arguments = (step, interval_seconds, rng, history)

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from refbank.client.station import Station
-from refbank.errors import ConflictError
+from refbank.errors import ConflictError, HeldForReviewError
 from refbank.testing.faults.part_types import INSPECTED
 from refbank.testing.faults.summary_load import CALL_TIMEOUT_SECONDS
 from refbank.testing.history import HistoryWriter, RecordingClient, events
@@ -29,6 +29,8 @@ class PlantDirectory:
         self.disk_directory = path / "disk"
         self.approved_path = path / "approved.f32"  # the patches that the station has confirmed
         self._clock_path = path / "clock-offset"
+        # While this file exists, some nodes may acknowledge uploads without screening them.
+        self.unscreened_marker_path = path / "unscreened"
         self.disk_directory.mkdir(parents=True, exist_ok=True)
         self.approved_path.touch()
 
@@ -105,7 +107,7 @@ class StationLoad:
         station, client = self._suspect_station, self._suspect_client
         station.add_approved_patches(rng.normal(0.0, 1.0, (3, INSPECTED.dimension)))
         if rng.random() < 0.5:
-            with contextlib.suppress(ConflictError):
+            with contextlib.suppress(ConflictError, HeldForReviewError):
                 client.submit_contribution(
                     INSPECTED.name,
                     INSPECTED.sample_vectors(rng, 1),

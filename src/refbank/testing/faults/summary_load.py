@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from refbank.errors import ConflictError, UnavailableError
+from refbank.errors import ConflictError, HeldForReviewError, UnavailableError
 from refbank.protocol.ledger import Receipt
 from refbank.testing.faults.part_types import PART_TYPES, SUMMARY_PART_TYPES, WorkloadPartType
 from refbank.testing.history import RecordingClient
@@ -62,7 +62,7 @@ class SummaryLoad:
     def _send_upload(
         self, client: RecordingClient, upload: Upload, timeout_seconds: float = CALL_TIMEOUT_SECONDS
     ) -> None:
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(UnavailableError, HeldForReviewError):
             receipt = client.submit_contribution(
                 upload.part_type.name,
                 upload.vectors,

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
-from refbank.testing.history import geometry_checks, ledger_checks, version_checks
+from refbank.testing.history import geometry_checks, ledger_checks, review_checks, version_checks
 from refbank.testing.history.events import (
     Coverage,
     Event,
@@ -33,6 +33,7 @@ class Report:
     version_count: int = 0
     score_count: int = 0
     acknowledged_write_count: int = 0  # distinct contributions and retractions
+    review_counts: dict[str, int] = field(default_factory=dict)  # held, approved and rejected
     max_greedy_ratio: float = 0.0
     max_publication_delay_seconds: float = 0.0
 
@@ -74,6 +75,9 @@ def _check_part_type(
     yield from ledger_checks.check_receipts(history)
     yield from ledger_checks.check_listings(history)
     yield from ledger_checks.check_inclusion(history)
+    yield from review_checks.check_reviews(history)
+    for state, count in review_checks.count_reviews(history).items():
+        report.review_counts[state] = report.review_counts.get(state, 0) + count
     yield from version_checks.check_immutability(history)
     yield from version_checks.check_monotonicity(history)
     yield from _check_banks(history, report)

@@ -11,7 +11,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -21,6 +21,7 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.formats import FormatHeader, decode_record
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.reviews import HeldContribution
 
 HISTORY_FORMAT_VERSION = 1
 _FILE_SUFFIX = ".history.jsonl"
@@ -62,6 +63,31 @@ class Acknowledgement(_Event, frozen=True, kw_only=True):
     sequence: int
     digest: str
     receipt: Receipt
+
+
+class ReviewCall(_Event, frozen=True, kw_only=True):
+    """Recorded before an approval or a rejection is sent. An exempt upload is an approval."""
+
+    part_type: str
+    contribution_id: str
+    decision: Literal["approve", "reject"]
+
+
+class ReviewState(_Event, frozen=True, kw_only=True):
+    """An answer that a contribution is not acknowledged."""
+
+    part_type: str
+    contribution_id: str
+    started_at: float
+    state: str  # the code of the error: "held", "over_quota", "rejected" or "not_found"
+
+
+class HeldListing(_Event, frozen=True, kw_only=True):
+    """The result of `list_held_contributions`."""
+
+    part_type: str
+    started_at: float
+    contributions: list[HeldContribution]
 
 
 class RetractionCall(_Event, frozen=True, kw_only=True):
@@ -166,6 +192,9 @@ class Fault(_Event, frozen=True, kw_only=True):
 PartTypeEvent = (
     Submission
     | Acknowledgement
+    | ReviewCall
+    | ReviewState
+    | HeldListing
     | RetractionCall
     | Publication
     | Score

@@ -2,18 +2,20 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
 import uuid
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterator, Sequence
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, UnavailableError
-from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.errors import NotFoundError, ReviewError, UnavailableError
+from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.reviews import HeldContribution
 from refbank.protocol.scores import ScoreResult
 from refbank.testing.history import events
 from refbank.testing.history.events import HistoryWriter, compute_rows_digest, pack_array
@@ -35,6 +37,28 @@ class RecordingClient(Client):
         self._record_event = history.record_event
         self._session = f"client-{uuid.uuid4().hex[:8]}"
 
+    def _record_review_call(
+        self, part_type: str, contribution_id: str, decision: Literal["approve", "reject"]
+    ) -> None:
+        identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
+        self._record_event(events.ReviewCall(decision=decision, **identity))
+
+    @contextlib.contextmanager
+    def _record_review_errors(self, part_type: str, contribution_id: str) -> Iterator[None]:
+        started_at = time.monotonic()
+        try:
+            yield
+        except (ReviewError, NotFoundError) as error:
+            self._record_event(
+                events.ReviewState(
+                    part_type=part_type,
+                    contribution_id=contribution_id,
+                    started_at=started_at,
+                    state=error.code,
+                )
+            )
+            raise
+
     def submit_contribution(
         self, part_type: str, vectors: ArrayLike, *, station_id: str, sequence: int, **options: Any
     ) -> Receipt:
@@ -43,13 +67,60 @@ class RecordingClient(Client):
         self._record_event(
             events.Submission(part_type=part_type, vectors=pack_array(rows), **identity)
         )
-        receipt = super().submit_contribution(part_type, rows, **identity, **options)
+        digest = compute_rows_digest(rows)
+        contribution_id = compute_contribution_id(part_type, station_id, digest)
+        if options.get("skip_review") or options.get("receipt_signature"):
+            self._record_review_call(part_type, contribution_id, "approve")
+        with self._record_review_errors(part_type, contribution_id):
+            receipt = super().submit_contribution(part_type, rows, **identity, **options)
+        self._record_event(
+            events.Acknowledgement(part_type=part_type, digest=digest, receipt=receipt, **identity)
+        )
+        return receipt
+
+    def get_contribution(
+        self, part_type: str, contribution_id: str, **options: Any
+    ) -> ContributionRecord:
+        with self._record_review_errors(part_type, contribution_id):
+            return super().get_contribution(part_type, contribution_id, **options)
+
+    def list_held_contributions(self, part_type: str, **options: Any) -> list[HeldContribution]:
+        started_at = time.monotonic()
+        held = super().list_held_contributions(part_type, **options)
+        self._record_event(
+            events.HeldListing(part_type=part_type, started_at=started_at, contributions=held)
+        )
+        return held
+
+    def approve_contribution(self, part_type: str, contribution_id: str, **options: Any) -> Receipt:
+        self._record_review_call(part_type, contribution_id, "approve")
+        receipt = super().approve_contribution(part_type, contribution_id, **options)
         self._record_event(
             events.Acknowledgement(
-                part_type=part_type, digest=compute_rows_digest(rows), receipt=receipt, **identity
+                part_type=part_type,
+                station_id=receipt.station_id,
+                sequence=receipt.sequence,
+                digest=receipt.digest,
+                receipt=receipt,
             )
         )
         return receipt
+
+    def reject_contribution(
+        self, part_type: str, contribution_id: str, **options: Any
+    ) -> HeldContribution:
+        self._record_review_call(part_type, contribution_id, "reject")
+        started_at = time.monotonic()
+        rejected = super().reject_contribution(part_type, contribution_id, **options)
+        self._record_event(
+            events.ReviewState(
+                part_type=part_type,
+                contribution_id=contribution_id,
+                started_at=started_at,
+                state="rejected",
+            )
+        )
+        return rejected
 
     def wait_until_published(self, receipt: Receipt, timeout_seconds: float = 900.0) -> int:
         version = super().wait_until_published(receipt, timeout_seconds)

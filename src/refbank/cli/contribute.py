@@ -20,7 +20,13 @@ from refbank.cli.options import (
 from refbank.cli.output import create_progress, print_json, print_records
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
-from refbank.errors import InvalidInputError, NotFoundError
+from refbank.errors import (
+    ContributionRejectedError,
+    InvalidInputError,
+    NotFoundError,
+    ReviewError,
+    ReviewQuotaError,
+)
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
@@ -39,6 +45,23 @@ def _list_published_receipts(client: Client, part_type: str, station_id: str) ->
     except NotFoundError:  # no version yet
         return {}
     return {record.receipt.digest: record.receipt for record in records}
+
+
+def _create_review_error(
+    errors: list[ReviewError], file: Path, acknowledged_count: int, chunk_count: int
+) -> ReviewError:
+    """Report the last of `errors`, which is the one that ended the upload, if any did."""
+    error = errors[-1]
+    message = (
+        f"{acknowledged_count} of the {chunk_count} contributions of {file} are acknowledged; "
+    )
+    message += f"{error}."
+    if not isinstance(error, ContributionRejectedError):
+        message += (
+            " If the file is known to be good, an administrator can repeat this command with "
+            "--skip-review, which also approves what is held."
+        )
+    return type(error)(message, error.contribution_id, error.reason)
 
 
 def contribute_file(
@@ -66,6 +89,10 @@ def contribute_file(
             show_default="unknown",
         ),
     ] = UNKNOWN_RESIDUAL_RADIUS,
+    skip_review: Annotated[
+        bool,
+        typer.Option("--skip-review", help="Do not screen the vectors. Administrators only."),
+    ] = False,
     wait: Annotated[bool, typer.Option(help="Wait until a version lists the whole file.")] = True,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="Limit for each upload and for each publication.")
@@ -92,21 +119,29 @@ def contribute_file(
             for start in progress.track(starts, description="Checking")
         ]
         published = _list_published_receipts(client, part_type, station_id)
-        receipts = []
+        receipts, unacknowledged = [], []
         for index, start in enumerate(progress.track(starts, description="Uploading")):
             derived_sequence = int(digests[index][:_SEQUENCE_DIGIT_COUNT], 16)
-            receipts.append(
-                published.get(digests[index])
-                or client.submit_contribution(
-                    part_type,
-                    convert_slice(rows, start, chunk_row_count, file),
-                    station_id=station_id,
-                    sequence=derived_sequence if sequence is None else sequence + index,
-                    residual_radius=residual_radius,
-                    extractor_id=extractor_id,
-                    timeout_seconds=timeout_seconds,
+            try:
+                receipts.append(
+                    published.get(digests[index])
+                    or client.submit_contribution(
+                        part_type,
+                        convert_slice(rows, start, chunk_row_count, file),
+                        station_id=station_id,
+                        sequence=derived_sequence if sequence is None else sequence + index,
+                        residual_radius=residual_radius,
+                        extractor_id=extractor_id,
+                        skip_review=skip_review,
+                        timeout_seconds=timeout_seconds,
+                    )
                 )
-            )
+            except ReviewError as error:
+                unacknowledged.append(error)
+                if isinstance(error, ReviewQuotaError):
+                    break
+        if unacknowledged:
+            raise _create_review_error(unacknowledged, file, len(receipts), len(starts))
         version = None
         if wait:
             version = max(

@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+import sys
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import asdict
 from typing import Annotated, Literal
 
 import msgspec
@@ -16,7 +20,20 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import create_progress, format_time, print_fields, print_json, print_records
-from refbank.protocol.ledger import ContributionRecord
+from refbank.cli.selection import (
+    OptionalPartTypeArgument,
+    SinceOption,
+    StationOption,
+    UntilOption,
+    YesOption,
+    confirm_action,
+    list_part_type_names,
+    parse_selection,
+)
+from refbank.client.selection import Selection
+from refbank.client.sync_client import Client
+from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.ledger import ContributionRecord, Receipt
 
 application = typer.Typer()
 
@@ -104,23 +121,106 @@ def trace_vector(
         _print_record(client.trace_vector(part_type, vector_id), as_json)
 
 
+def _print_selected(records: Sequence[ContributionRecord], as_json: bool) -> None:
+    """Print one line for each part type and station."""
+    if as_json:
+        print_json(records)
+        return
+    groups: dict[tuple[str, str], list[Receipt]] = {}
+    for receipt in (record.receipt for record in records):
+        groups.setdefault((receipt.part_type, receipt.station_id), []).append(receipt)
+    print_records(
+        {
+            "Part type": lambda g: g[0].part_type,
+            "Station": lambda g: g[0].station_id,
+            "Contributions": len,
+            "Rows": lambda g: sum(receipt.row_count for receipt in g),
+            "First": lambda g: format_time(min(receipt.acknowledged_at for receipt in g)),
+            "Last": lambda g: format_time(max(receipt.acknowledged_at for receipt in g)),
+        },
+        [groups[key] for key in sorted(groups)],
+    )
+
+
+def _find_selected(
+    client: Client, part_type: str | None, selection: Selection
+) -> list[ContributionRecord]:
+    """Return the matching contributions whose vectors the head or the tail still has."""
+    names, options = list_part_type_names(client, part_type), asdict(selection)
+    records = [record for name in names for record in client.find_contributions(name, **options)]
+    if held_count := sum(len(client.list_held_contributions(name, **options)) for name in names):
+        print(
+            f"note: {held_count} matching uploads are held, and stay so; see `refbank review`",
+            file=sys.stderr,
+        )
+    if not records:
+        raise NotFoundError("no acknowledged contribution matches the station and time range")
+    return [record for record in records if record.retracted_version is None]
+
+
+def _retract_all(
+    client: Client, ids_by_part_type: Mapping[str, Sequence[str]], reason: str, wait: bool
+) -> list[ContributionRecord]:
+    def wait_for_record(receipt: Receipt) -> ContributionRecord:
+        client.wait_until_retracted(receipt.part_type, receipt.contribution_id)
+        return client.get_contribution(receipt.part_type, receipt.contribution_id)
+
+    records = [
+        record
+        for part_type, contribution_ids in ids_by_part_type.items()
+        for record in client.retract_contributions(part_type, contribution_ids, reason=reason)
+    ]
+    if not wait:
+        return records
+    with create_progress() as progress:
+        return [wait_for_record(r.receipt) for r in progress.track(records, description="Merging")]
+
+
 @application.command("retract")
-def retract_contribution(
-    part_type: PartTypeArgument,
-    contribution_id: ContributionArgument,
+def retract_contributions(
     reason: Annotated[str, typer.Option(help="Recorded in the ledger with your name.")],
-    wait: Annotated[bool, typer.Option(help="Wait for the version without its vectors.")] = True,
+    part_type: OptionalPartTypeArgument = None,
+    contribution_id: Annotated[
+        str | None, typer.Argument(help="ID from a receipt, `list` or `trace`.")
+    ] = None,
+    station_id: StationOption = None,
+    since: SinceOption = None,
+    until: UntilOption = None,
+    yes: YesOption = False,
+    wait: Annotated[bool, typer.Option(help="Wait for the version without the vectors.")] = True,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Remove a contribution's vectors from all later versions. This cannot be undone."""
-    with open_client(config) as client, create_progress() as progress:
-        record = client.retract_contribution(part_type, contribution_id, reason=reason)
-        if wait:
-            progress.add_task("Merging", total=None)
-            client.wait_until_retracted(part_type, contribution_id)
-            record = client.get_contribution(part_type, contribution_id)
-    _print_record(record, as_json)
+    """Remove vectors from all later versions. This cannot be undone.
+
+    Name one contribution, or select all of a station or a time range, published or not.
+    """
+    selection = parse_selection(station_id, since, until)
+    if (contribution_id is None) == (selection == Selection()):
+        raise InvalidInputError(
+            "select the contributions in one way: a part type and a contribution ID; or "
+            "--station-id, --since and --until"
+        )
+    with open_client(config) as client:
+        if part_type is not None and contribution_id is not None:
+            (record,) = _retract_all(client, {part_type: [contribution_id]}, reason, wait)
+            _print_record(record, as_json)
+            return
+        selected, ids_by_part_type = _find_selected(client, part_type, selection), defaultdict(list)
+        if selected and not yes:
+            _print_selected(selected, as_json)
+            confirm_action(f"retract these {len(selected)} contributions")
+        for receipt in (record.receipt for record in selected):
+            ids_by_part_type[receipt.part_type].append(receipt.contribution_id)
+        records = _retract_all(client, ids_by_part_type, reason, wait)
+    if as_json:
+        print_json(records)
+    elif records:
+        if yes:
+            _print_selected(records, as_json)
+        print(f"\nRetracted {len(records)} contributions.")
+    else:
+        print("Every matching contribution is already retracted.")
 
 
 @application.command("stations")

@@ -1,6 +1,8 @@
-"""The calls that list, approve and reject held uploads."""
+"""The calls that review held uploads, and that retract many contributions."""
 
 from __future__ import annotations
+
+from collections.abc import Sequence
 
 from refbank.client.calls.base import create_message
 from refbank.client.calls.ledger import (
@@ -10,19 +12,35 @@ from refbank.client.calls.ledger import (
 )
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.client.connection import format_path
-from refbank.protocol.ledger import Receipt
+from refbank.client.selection import Selection
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.reviews import HeldContribution, RejectionRequest
+
+_CONCURRENT_RETRACTION_COUNT = 8
 
 
 class ReviewCalls(LedgerCalls):
     async def list_held_contributions(
-        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        *,
+        station_pattern: str | None = None,
+        since: float | None = None,
+        until: float | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> list[HeldContribution]:
-        """Return the uploads that await a review, oldest first, from a quorum."""
+        """Return the uploads that await a review, oldest first, from a quorum.
+
+        `station_pattern` may contain * and ?. `since` and `until` bound `held_at`, in Unix seconds.
+        """
+        selection = Selection(station_pattern, since, until)
         path = format_path(part_type, "held-contributions")
-        return await self._request_ledger(
+        held = await self._request_ledger(
             part_type, "GET", path, list[HeldContribution], timeout_seconds
         )
+        return [item for item in held if selection.matches(item.station_id, item.held_at)]
 
     async def approve_contribution(
         self,
@@ -49,3 +67,62 @@ class ReviewCalls(LedgerCalls):
         return await self._request_ledger(
             part_type, "PUT", path, HeldContribution, timeout_seconds, message=message
         )
+
+    async def find_contributions(
+        self,
+        part_type: str,
+        *,
+        station_pattern: str | None = None,
+        since: float | None = None,
+        until: float | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> list[ContributionRecord]:
+        """Return the matching acknowledged contributions, published or not, in ledger order.
+
+        `station_pattern` may contain * and ?. `since` and `until` bound `acknowledged_at`.
+        """
+        selection = Selection(station_pattern, since, until)
+        # In this order, a commit between the two reads hides no contribution.
+        path = format_path(part_type, "pending-contributions")
+        pending = await self._request_ledger(
+            part_type, "GET", path, list[ContributionRecord], timeout_seconds
+        )
+        try:
+            records = await self.list_contributions(
+                part_type, station_id=selection.station_id, timeout_seconds=timeout_seconds
+            )
+        except NotFoundError:  # no version yet
+            records = []
+        published_ids = {record.receipt.contribution_id for record in records}
+        records += [item for item in pending if item.receipt.contribution_id not in published_ids]
+        return [
+            record
+            for record in records
+            if selection.matches(record.receipt.station_id, record.receipt.acknowledged_at)
+        ]
+
+    async def retract_contributions(
+        self,
+        part_type: str,
+        contribution_ids: Sequence[str],
+        *,
+        reason: str,
+        timeout_seconds: float = TIMEOUT,
+    ) -> list[ContributionRecord]:
+        """Retract each contribution, within `timeout_seconds` each. Repeat it after an error."""
+        if isinstance(contribution_ids, str):
+            raise InvalidInputError(f"contribution_ids={contribution_ids!r:.80}; expected a list")
+        remaining, records = iter(contribution_ids), {}
+
+        async def retract_remaining() -> None:
+            for contribution_id in remaining:
+                records[contribution_id] = await self.retract_contribution(
+                    part_type, contribution_id, reason=reason, timeout_seconds=timeout_seconds
+                )
+
+        await gather_or_cancel(retract_remaining() for _ in range(_CONCURRENT_RETRACTION_COUNT))
+        return [records[contribution_id] for contribution_id in contribution_ids]
+
+    async def list_receipt_keys(self, *, timeout_seconds: float = TIMEOUT) -> list[str]:
+        """Return the public keys that verify this cluster's and its ancestors' receipts."""
+        return await self._request("GET", "/v1/receipt-keys", list[str], timeout_seconds)

@@ -30,11 +30,13 @@ class ReviewApi:
         self._approvals = asyncio.Semaphore(_CONCURRENT_APPROVAL_COUNT)
 
     def list_endpoints(self) -> list[Endpoint]:
-        item, held = PART_TYPE + "/contributions/{contribution_id}", "/held-contributions"
+        item = PART_TYPE + "/contributions/{contribution_id}"
+        held, pending = PART_TYPE + "/held-contributions", PART_TYPE + "/pending-contributions"
         key_path = "/v1/restore/receipt-keys/{public_key}"
         blob_path = "/internal/part-types/{part_type}/held-blobs/{digest}"
         return [
-            Endpoint("GET", PART_TYPE + held, self.list_held_contributions, READERS, "group"),
+            Endpoint("GET", held, self.list_held_contributions, READERS, "group"),
+            Endpoint("GET", pending, self.list_pending_contributions, READERS, "group"),
             Endpoint("PUT", item + "/approval", self.approve_contribution, ADMINISTRATORS, "group"),
             Endpoint("PUT", item + "/rejection", self.reject_contribution, ADMINISTRATORS, "group"),
             Endpoint("GET", "/v1/receipt-keys", self.list_receipt_keys, ADMINISTRATORS, "storage"),
@@ -53,6 +55,10 @@ class ReviewApi:
     async def list_held_contributions(self, request: web.Request) -> web.Response:
         reviews = await self._open_reviews(request)
         return create_json_response(await reviews.list_held_contributions())
+
+    async def list_pending_contributions(self, request: web.Request) -> web.Response:
+        reviews = await self._open_reviews(request)
+        return create_json_response(await reviews.list_pending_contributions())
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)

@@ -8,7 +8,7 @@ import msgspec
 
 from refbank.errors import ConflictError, ContributionRejectedError, NotFoundError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.reviews import HeldContribution, Rejection
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
@@ -17,6 +17,7 @@ from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.ingest_decision import Upload, create_review_error
+from refbank.server.ledger.tail import Tail
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
@@ -31,6 +32,19 @@ class Reviews:
     async def list_held_contributions(self) -> list[HeldContribution]:
         result = await self._coordinator.transact(reads=[keys.format_held_prefix(self._name)])
         return [e.review for e in held_uploads.decode_held_entries(result.records, self._name)]
+
+    async def list_pending_contributions(self) -> list[ContributionRecord]:
+        result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
+        tail = Tail.decode(result.records, self._name)
+        retractions = {item.contribution_id: item for item in tail.retractions}
+        return [
+            ContributionRecord(
+                receipt=entry.receipt,
+                residual_radius=entry.residual_radius,
+                retraction=retractions.get(entry.receipt.contribution_id),
+            )
+            for entry in tail.contributions
+        ]
 
     async def _forget_upload(self, seen: TransactionResult, held: HeldEntry) -> bool:
         """Make the upload unknown again, if it is still held as in `seen`."""

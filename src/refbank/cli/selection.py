@@ -1,0 +1,58 @@
+"""Options that select contributions by station and time, and the confirmation of a selection."""
+
+from __future__ import annotations
+
+import sys
+from datetime import datetime
+from typing import Annotated
+
+import typer
+
+from refbank.client.selection import Selection
+from refbank.client.sync_client import Client
+from refbank.errors import InvalidInputError
+
+OptionalPartTypeArgument = Annotated[
+    str | None, typer.Argument(help="Name of the part type.", show_default="all part types")
+]
+StationOption = Annotated[
+    str | None,
+    typer.Option("--station-id", help="Station ID, or a quoted pattern such as 'p07-*'."),
+]
+SinceOption = Annotated[
+    str | None, typer.Option(help="Start of the time range, such as 2027-01-08T06:00Z.")
+]
+UntilOption = Annotated[str | None, typer.Option(help="End of the time range, exclusive.")]
+YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+
+def _parse_time(text: str | None, option: str) -> float | None:
+    """A time without a zone is refused, because a guess would select other contributions."""
+    if text is None:
+        return None
+    try:
+        moment: datetime | None = datetime.fromisoformat(text)
+    except ValueError:
+        moment = None
+    if moment is None or moment.tzinfo is None:
+        raise InvalidInputError(
+            f"{option}={text!r:.80}; expected a date and time with its zone, such as "
+            "2027-01-08T06:00Z or 2027-01-08T07:00+01:00"
+        )
+    return moment.timestamp()
+
+
+def parse_selection(station_pattern: str | None, since: str | None, until: str | None) -> Selection:
+    return Selection(station_pattern, _parse_time(since, "--since"), _parse_time(until, "--until"))
+
+
+def list_part_type_names(client: Client, part_type: str | None) -> list[str]:
+    return [item.name for item in client.list_part_types()] if part_type is None else [part_type]
+
+
+def confirm_action(action: str) -> None:
+    """Return if the user at a terminal confirms `action`, which the caller has previewed."""
+    if not sys.stdin.isatty():
+        raise InvalidInputError(f"nothing was changed; pass --yes to {action}")
+    if not typer.confirm(f"\n{action.capitalize()}? This cannot be undone", err=True):
+        raise InvalidInputError("nothing was changed")

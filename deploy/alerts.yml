@@ -37,6 +37,41 @@ groups:
         annotations:
           summary: "{{ $labels.station }} has sent nothing to {{ $labels.part_type }} for a day"
 
+      - alert: RefbankReviewOverdue
+        expr: max by (part_type) (refbank_oldest_held_seconds) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "An upload to {{ $labels.part_type }} has awaited a review for 15 minutes"
+
+      # The radius is 0 until the bank is full.
+      - alert: RefbankRadiusJump
+        expr: >-
+          max by (part_type) (refbank_bank_coverage_radius)
+          / (max by (part_type) (min_over_time(refbank_bank_coverage_radius[6h])) > 0) > 1.5
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The coverage radius of {{ $labels.part_type }} has grown by a factor of
+            {{ $value | humanize }} within 6 hours
+
+      # A share that is old, such as that of an imported bank, is not a fault.
+      - alert: RefbankStationDominatesBank
+        expr: >-
+          max by (part_type, station) (refbank_station_bank_share_ratio)
+          > on (part_type) group_left ()
+          clamp_max(3 / (count by (part_type)
+          (max by (part_type, station) (refbank_station_bank_share_ratio)) > 1), 0.9)
+          unless max by (part_type, station) (refbank_station_bank_share_ratio)
+          < 0.2 + (max by (part_type, station)
+          (min_over_time(refbank_station_bank_share_ratio[1h] offset 1d))
+          or 0 * max by (part_type, station) (refbank_station_bank_share_ratio))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.station }} now owns {{ $value | humanizePercentage }} of the rows of
+            {{ $labels.part_type }}
+
       - alert: RefbankScoringRefusals
         expr: >-
           sum(rate(refbank_requests_total{path=~".*scores", status=~"429|5.."}[5m]))

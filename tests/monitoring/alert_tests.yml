@@ -72,3 +72,40 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="RefbankClusterUnreachable"}', value: 1}
+
+  - name: a held upload fires after 15 minutes
+    interval: 1m
+    input_series:
+      - {series: refbank_quorum, values: 1x20}
+      - {series: 'refbank_oldest_held_seconds{part_type="door"}', values: 0+60x20}
+      - {series: 'refbank_problem{kind="uploads_held", subject="door"}', values: 1x20}
+    promql_expr_test:
+      - {expr: *firing_alerts, eval_time: 14m, exp_samples: []}
+      - expr: *firing_alerts
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="RefbankReviewOverdue"}', value: 1}]
+
+  - name: only a sudden radius and a new large share fire
+    interval: 5m
+    input_series:
+      - {series: 'refbank_bank_coverage_radius{part_type="jump"}', values: 2x395 4x4}
+      - {series: 'refbank_bank_coverage_radius{part_type="drift"}', values: 2+0.005x400}
+      - {series: 'refbank_bank_coverage_radius{part_type="filled"}', values: 0x395 4x4}
+      - {series: 'refbank_station_bank_share_ratio{part_type="two", station="old"}', values: 1x390 0.01x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="two", station="new"}', values: _x391 0.99x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="many", station="rising"}', values: 0.2x390 0.8x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="many", station="s2"}', values: 0.3x390 0.1x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="many", station="s3"}', values: 0.3x390 0.1x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="many", station="s4"}', values: 0.2x390 0x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="imported", station="admin"}', values: 0.95x400}
+      - {series: 'refbank_station_bank_share_ratio{part_type="imported", station="s1"}', values: 0.05x400}
+      - {series: 'refbank_station_bank_share_ratio{part_type="alone", station="s1"}', values: _x391 1x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="even", station="s1"}', values: 1x390 0.5x9}
+      - {series: 'refbank_station_bank_share_ratio{part_type="even", station="s2"}', values: _x391 0.5x9}
+    promql_expr_test:
+      - expr: count by (alertname, part_type, station) (ALERTS{alertstate="firing", part_type!=""})
+        eval_time: 2000m
+        exp_samples:
+          - {labels: '{alertname="RefbankRadiusJump", part_type="jump"}', value: 1}
+          - {labels: '{alertname="RefbankStationDominatesBank", part_type="two", station="new"}', value: 1}
+          - {labels: '{alertname="RefbankStationDominatesBank", part_type="many", station="rising"}', value: 1}

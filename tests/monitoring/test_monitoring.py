@@ -131,6 +131,10 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
         ("refbank_bank_rows", "door"): 50,
         ("refbank_bank_coverage_radius", "door"): client.get_manifest("door").coverage_radius,
         ("refbank_oldest_pending_seconds", "door"): 0,
+        ("refbank_oldest_held_seconds", "door"): 0,
+        ("refbank_station_bank_share_ratio", "door", "p01-s02"): np.mean(
+            client.export_vector_ids("door") // 100 == 1
+        ),
         ("refbank_spare_storage_nodes", "main"): 1,
         ("refbank_node_admitted", "node-3"): 1,
         **{

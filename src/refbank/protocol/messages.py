@@ -136,6 +136,8 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     live_replica_count: int  # of the least replicated shard
     parts_per_second: float
     latency_p99_seconds: float | None  # recent, at the slowest replica
+    held_count: int | None = None  # uploads that await a review; None without a quorum
+    oldest_held_at: float | None = None
 
 
 class Problem(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from prometheus_client import Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from refbank.protocol.messages import ClusterStatus, PartTypeStatus, StationStatus
+from refbank.protocol.messages import ClusterStatus, StationStatus
 from refbank.server.problems import count_tolerated_failures, list_storage_groups
 
 # 0.1 s, the latency target, is a bucket boundary.
@@ -49,10 +49,8 @@ def _create_gauge(
     return gauge
 
 
-def _compute_pending_seconds(status: PartTypeStatus) -> float | None:
-    if status.pending_count is None:
-        return None
-    return max(time.time() - (status.oldest_pending_at or math.inf), 0.0)
+def _compute_age_seconds(count: int | None, oldest_at: float | None) -> float | None:
+    return None if count is None else max(time.time() - (oldest_at or math.inf), 0.0)
 
 
 # Each metric's description and the field of PartTypeStatus that holds its value.
@@ -62,6 +60,7 @@ _PART_TYPE_FIELDS = {
     "refbank_bank_coverage_radius": ("Coverage radius of the head version.", "coverage_radius"),
     "refbank_bank_published_timestamp_seconds": ("Commit time of the head.", "published_at"),
     "refbank_pending_contributions": ("Acknowledged but not yet published.", "pending_count"),
+    "refbank_held_contributions": ("Uploads that await a review.", "held_count"),
     "refbank_live_replicas": ("Replicas of the least replicated shard.", "live_replica_count"),
     "refbank_parts_per_second": (
         "Recent scoring rate in parts of 800 patches.",
@@ -103,7 +102,13 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
         "refbank_oldest_pending_seconds",
         "Age of the oldest unpublished contribution or retraction; 0 if there is none.",
         ["part_type"],
-        [(labels, _compute_pending_seconds(item)) for labels, item in part_types],
+        [(k, _compute_age_seconds(v.pending_count, v.oldest_pending_at)) for k, v in part_types],
+    )
+    yield _create_gauge(
+        "refbank_oldest_held_seconds",
+        "Age of the oldest upload that awaits a review; 0 if there is none.",
+        ["part_type"],
+        [(k, _compute_age_seconds(v.held_count, v.oldest_held_at)) for k, v in part_types],
     )
 
 
@@ -111,6 +116,7 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
 class NodeMetrics(Collector):
     status: ClusterStatus | None
     stations: Mapping[str, Sequence[StationStatus]]  # by part type
+    bank_shares: Mapping[str, Mapping[str, float]]  # by part type and station ID
     certificate_expiry_times: Mapping[str, float]
     can_write: bool
     disk_free_ratio: float
@@ -144,6 +150,16 @@ class NodeMetrics(Collector):
                 ([name, station.station_id], station.last_acknowledged_at)
                 for name, stations in self.stations.items()
                 for station in stations
+            ],
+        )
+        yield _create_gauge(
+            "refbank_station_bank_share_ratio",
+            "Share of the bank's rows that come from the station.",
+            ["part_type", "station"],
+            [
+                ([name, station_id], share)
+                for name, shares in self.bank_shares.items()
+                for station_id, share in shares.items()
             ],
         )
         if self.status is not None:

@@ -62,6 +62,13 @@ def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:
             yield Problem(kind, item.part_type.name, message)
 
 
+def _list_review_problems(status: ClusterStatus) -> Iterator[Problem]:
+    for item in status.part_types:
+        if item.held_count:
+            message = f"{item.held_count} uploads await a review; see `refbank review list`"
+            yield Problem("uploads_held", item.part_type.name, message)
+
+
 def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[Problem, ...]:
     """Return the problems that follow from `status`, then those that the nodes `reported`.
 
@@ -72,6 +79,7 @@ def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[P
         *_list_majority_problems(status),
         *_list_node_problems(status),
         *_list_replica_problems(status),
+        *_list_review_problems(status),
         *reported,
     ):
         problems.setdefault((problem.kind, problem.subject), problem)

@@ -16,10 +16,12 @@ from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, PartTyp
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
+from refbank.server.ledger.held_uploads import decode_held_entries
 from refbank.server.ledger.tail import Tail
 from refbank.server.problems import list_problems
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
+from refbank.storage.metadata import Record
 
 _REPORT_TIMEOUT_SECONDS = 2.0
 _MIN_DEMAND_CHANGE_CORES = 0.2
@@ -113,19 +115,21 @@ class Reporter:
         members = self._catalog.list_members()
         return dict(zip(members, await asyncio.gather(*map(request_report, members)), strict=True))
 
-    async def _read_tails(self) -> dict[str, Tail] | None:
-        """Return each part type's tail from a quorum, or None without one."""
+    async def _read_unpublished(self) -> dict[str, Record] | None:
+        """Return the records of tails and held uploads from a quorum, or None without one."""
         try:
             async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
-                result = await self._coordinator.transact(reads=[keys.CATALOG, keys.TAILS])
+                result = await self._coordinator.transact(
+                    reads=[keys.CATALOG, keys.TAILS, keys.HELD_UPLOADS]
+                )
         except (UnavailableError, TimeoutError):
             return None
         self._catalog.apply_snapshot(result.records)
-        return {name: Tail.decode(result.records, name) for name in self._catalog.part_types}
+        return result.records
 
     async def create_status(self) -> ClusterStatus:
-        reports, tails = await asyncio.gather(
-            self._gather_reports(with_processes=True), self._read_tails()
+        reports, records = await asyncio.gather(
+            self._gather_reports(with_processes=True), self._read_unpublished()
         )
         nodes = []
         for member, report in reports.items():
@@ -144,7 +148,8 @@ class Reporter:
         part_types = []
         for name, part_type in sorted(self._catalog.part_types.items()):
             head = self._catalog.heads.get(name)
-            tail = None if tails is None else tails.get(name, Tail())
+            tail = None if records is None else Tail.decode(records, name)
+            held = decode_held_entries(records or {}, name)
             loads = [report.loads[name] for report in reports.values() if name in report.loads]
             counts = Counter(shard for node in nodes for shard in node.loaded_shards.get(name, ()))
             part_types.append(
@@ -159,10 +164,12 @@ class Reporter:
                     live_replica_count=min(counts[s] for s in range(part_type.shard_count)),
                     parts_per_second=sum(load.parts_per_second for load in loads),
                     latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),
+                    held_count=None if records is None else len(held),
+                    oldest_held_at=held[0].review.held_at if held else None,
                 )
             )
         status = ClusterStatus(
-            has_quorum=tails is not None, nodes=tuple(nodes), part_types=tuple(part_types)
+            has_quorum=records is not None, nodes=tuple(nodes), part_types=tuple(part_types)
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         return msgspec.structs.replace(status, problems=list_problems(status, reported))

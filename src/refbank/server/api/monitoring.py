@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import shutil
 from importlib import resources
@@ -14,8 +15,10 @@ from cryptography import x509
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import StationStatus
 from refbank.server.api.routes import READERS, Endpoint
+from refbank.server.ledger.bank_shares import BankShares
 from refbank.server.metrics import NodeMetrics, encode_metrics
 from refbank.server.node import Node
+from refbank.storage.blobs import MissingBlobError
 
 _PAGE_FILES = {
     "/": ("index.html", "text/html"),
@@ -50,6 +53,7 @@ def _read_expiry_time(path: Path) -> float:
 class MonitoringApi:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._bank_shares: dict[str, BankShares] = {}
         # Read once: the listener uses a renewed file only after a restart.
         self._certificate_expiry_times = {
             "node": _read_expiry_time(node.config.certificate),
@@ -73,6 +77,15 @@ class MonitoringApi:
                 stations[name] = await asyncio.to_thread(history.list_stations)
         return stations
 
+    async def _read_bank_shares(self) -> dict[str, dict[str, float]]:
+        shares = {}
+        for name in self._node.archives.list_stored_names():
+            store = (await self._node.archives.open_archive(name)).store
+            reader = self._bank_shares.setdefault(name, BankShares(store))
+            with contextlib.suppress(MissingBlobError):  # A scrape does not wait for the repair.
+                shares[name] = await asyncio.to_thread(reader.read_shares)
+        return shares
+
     async def get_metrics(self, _: web.Request) -> web.Response:
         node = self._node
         # A status calls every node, so only the few voting nodes export one.
@@ -82,6 +95,7 @@ class MonitoringApi:
         metrics = NodeMetrics(
             status=status,
             stations=await self._list_stored_stations(),
+            bank_shares=await self._read_bank_shares(),
             certificate_expiry_times=self._certificate_expiry_times,
             can_write=node.disk.can_write,
             disk_free_ratio=disk.free / disk.total,

@@ -105,6 +105,10 @@ OPERATIONS = {
     "list_held_contributions": Operation(
         "List the uploads that await a review, oldest first.", list[reviews.HeldContribution]
     ),
+    "list_pending_contributions": Operation(
+        "List the acknowledged contributions that no version lists yet.",
+        list[ledger.ContributionRecord],
+    ),
     "approve_contribution": Operation("Acknowledge a held upload.", ledger.Receipt),
     "reject_contribution": Operation(
         "Delete a held upload for good.", reviews.HeldContribution, reviews.RejectionRequest

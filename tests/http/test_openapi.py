@@ -11,6 +11,7 @@ import numpy as np
 import openapi_spec_validator
 import pytest
 
+from refbank import errors
 from refbank.testing import LocalCluster, NodeSpec
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -89,10 +90,16 @@ def test_every_operation_answers_as_described(
             pass
     call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
     call("check_admission", **door, row_count=10)
-    call("list_held_contributions", **door)
+    call("list_pending_contributions", **door)
+    with pytest.raises(errors.HeldForReviewError) as held:
+        admin_client.submit_contribution(
+            "door", 1000 * create_rows(100, 3), station_id="s2", sequence=1
+        )
+    rejected = {**door, "contribution_id": held.value.contribution_id}
+    assert len(call("list_held_contributions", **door)) == 1
+    call("reject_contribution", {}, **rejected)
+    assert call("get_contribution", **rejected, expected_status=404)["review"]
     call("approve_contribution", **contribution)
-    call("reject_contribution", {}, **contribution, expected_status=409)
-    del api.operations["reject_contribution"]
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (

@@ -1,0 +1,281 @@
+"""Held uploads on real nodes: their states, races, quota, storage and older clients."""
+
+import contextlib
+import itertools
+import secrets
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from refbank import Client, errors
+from refbank.protocol import transport
+from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
+from refbank.testing import LocalCluster
+
+SEEDS = itertools.count(100)
+
+
+def create_healthy_rows(row_count=100):
+    return np.random.default_rng(next(SEEDS)).standard_normal((row_count, 16), np.float32)
+
+
+def wait_until(is_done):
+    deadline = time.monotonic() + 180
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+class Bank:
+    """A part type with enough healthy rows that screening holds those at gain 1,000."""
+
+    def __init__(self, cluster):
+        self.cluster, self.client = cluster, cluster.create_client()
+        self.name = self.client.create_part_type(f"part-{secrets.token_hex(4)}", 16, 1000).name
+        self.publish_version(300)
+
+    def send_rows(self, rows, sequence=1, station_id="s1", client=None, **options):
+        return (client or self.client).submit_contribution(
+            self.name, rows, station_id=station_id, sequence=sequence, **options
+        )
+
+    def publish_version(self, row_count=10):
+        receipt = self.send_rows(create_healthy_rows(row_count), next(SEEDS), "healthy")
+        return self.client.wait_until_published(receipt)
+
+    def hold_upload(self, sequence=1, **options):
+        rows = 1000 * create_healthy_rows()
+        with pytest.raises(errors.HeldForReviewError) as caught:
+            self.send_rows(rows, sequence, **options)
+        assert type(caught.value) is errors.HeldForReviewError
+        return rows, caught.value.contribution_id
+
+    def list_held_ids(self):
+        return [held.contribution_id for held in self.client.list_held_contributions(self.name)]
+
+    def get_blob_directory(self, index):
+        return self.cluster.get_data_directory(index) / "part-types" / self.name / "blobs"
+
+    def list_held_blobs(self, indices=range(3)):
+        paths = []
+        for path in (p for i in indices for p in self.get_blob_directory(i).glob("?" * 64)):
+            with contextlib.suppress(FileNotFoundError):
+                paths += [path] if b"held-upload" in path.read_bytes()[:64] else []
+        return paths
+
+
+@pytest.fixture
+def bank(shared_cluster):
+    return Bank(shared_cluster)
+
+
+def test_held_upload_is_acknowledged_only_by_its_approval(bank):
+    client, name = bank.client, bank.name
+    rows, contribution_id = bank.hold_upload(residual_radius=2.0)
+    assert len(bank.list_held_blobs()) >= 2
+    (held,) = client.list_held_contributions(name)
+    assert (held.contribution_id, held.station_id, held.row_count) == (contribution_id, "s1", 100)
+    for call in (
+        lambda: bank.send_rows(rows),
+        lambda: bank.send_rows(rows, sequence=2),
+        lambda: client.get_contribution(name, contribution_id),
+        lambda: client.retract_contribution(name, contribution_id, reason="not acknowledged"),
+    ):
+        with pytest.raises(errors.HeldForReviewError) as caught:
+            call()
+        assert (caught.value.contribution_id, caught.value.reason) == (contribution_id, held.reason)
+    with pytest.raises(errors.ConflictError, match="sequence=1"):
+        bank.send_rows(create_healthy_rows())
+    assert contribution_id not in client.list_contribution_ids(name, bank.publish_version())
+    status = client.get_status()
+    assert [p.held_count for p in status.part_types if p.part_type.name == name] == [1]
+    assert ("uploads_held", name) in [(p.kind, p.subject) for p in status.problems]
+
+    wait_until(lambda: len(bank.list_held_blobs()) == 3)
+    receipt = client.approve_contribution(name, contribution_id)
+    assert (receipt.contribution_id, receipt.sequence) == (contribution_id, 1)
+    assert bank.send_rows(rows) == client.approve_contribution(name, contribution_id) == receipt
+    client.wait_until_published(receipt)
+    assert client.get_contribution(name, contribution_id).residual_radius == 2.0
+    assert client.score_patches(name, rows).distances.max() == 0
+    assert bank.list_held_ids() == bank.list_held_blobs() == []
+    with pytest.raises(errors.ConflictError, match="retract it"):
+        client.reject_contribution(name, contribution_id)
+
+
+def test_rejection_frees_the_storage_and_is_final(bank):
+    client, name = bank.client, bank.name
+    rows, contribution_id = bank.hold_upload()
+    _, other_id = bank.hold_upload(station_id="s2")
+    with pytest.raises(errors.HeldForReviewError) as twin:  # The same vectors have another blob.
+        bank.send_rows(rows, station_id="s3")
+    wait_until(lambda: len(bank.list_held_blobs()) == 9)
+    rejected = client.reject_contribution(name, contribution_id, reason="gain")
+    assert (rejected.rejection.rejected_by, rejected.rejection.reason) == ("admin", "gain")
+    assert client.reject_contribution(name, contribution_id, reason="again") == rejected
+    assert bank.list_held_ids() == [other_id, twin.value.contribution_id]
+    assert len(bank.list_held_blobs()) == 6
+    for call in (
+        lambda: bank.send_rows(rows),
+        lambda: bank.send_rows(rows, sequence=2, skip_review=True),
+        lambda: client.get_contribution(name, contribution_id),
+    ):
+        with pytest.raises(errors.ContributionRejectedError, match="gain"):
+            call()
+    with pytest.raises(errors.ConflictError, match="rejected"):
+        client.approve_contribution(name, contribution_id)
+    assert client.approve_contribution(name, twin.value.contribution_id).station_id == "s3"
+    assert bank.send_rows(create_healthy_rows(), sequence=2).sequence == 2
+    with pytest.raises(errors.NotFoundError):
+        client.reject_contribution(name, "unknown")
+
+
+def test_station_cannot_exempt_its_upload(bank):
+    station = bank.cluster.create_client(bank.client.create_credential("station", "s1").token)
+    signature = bank.send_rows(create_healthy_rows(), 9, client=station).signature
+    rows, contribution_id = bank.hold_upload(client=station, receipt_signature=signature)
+    for call in (
+        lambda: bank.send_rows(rows, client=station, skip_review=True),
+        lambda: station.approve_contribution(bank.name, contribution_id),
+        lambda: station.reject_contribution(bank.name, contribution_id),
+    ):
+        with pytest.raises(errors.AuthenticationError):
+            call()
+    assert bank.list_held_ids() == [contribution_id]
+    assert bank.send_rows(rows, sequence=2, skip_review=True).contribution_id == contribution_id
+    assert bank.list_held_ids() == []
+
+
+def test_node_outside_the_group_forwards_the_state(bank):
+    with Client(bank.cluster.endpoints[3:], bank.cluster.admin_token) as client:
+        rows, contribution_id = bank.hold_upload(client=client)
+        client.reject_contribution(bank.name, contribution_id)
+        with pytest.raises(errors.ContributionRejectedError):
+            bank.send_rows(rows, client=client)
+
+
+def test_concurrent_approval_rejection_and_resend_have_one_outcome(bank):
+    cluster, name = bank.cluster, bank.name
+    with contextlib.ExitStack() as stack:
+        pool = stack.enter_context(ThreadPoolExecutor(4))
+        clients = [
+            stack.enter_context(Client([url], cluster.admin_token)) for url in cluster.endpoints[:3]
+        ]
+
+        def reject_later(contribution_id, delay_seconds):
+            time.sleep(delay_seconds)  # varies the step of the approval that it meets
+            return clients[1].reject_contribution(name, contribution_id)
+
+        uploads = [bank.hold_upload(sequence) for sequence in range(20)]
+        approved_ids = set()
+        for sequence, (rows, contribution_id) in enumerate(uploads):
+            approval, rejection, resend = (
+                pool.submit(clients[0].approve_contribution, name, contribution_id),
+                pool.submit(reject_later, contribution_id, 0.003 * sequence),
+                pool.submit(bank.send_rows, rows, sequence, client=clients[2]),
+            )
+            outcomes = [type(future.exception()) for future in (approval, rejection)]
+            assert sorted(outcomes, key=str) == [type(None), errors.ConflictError]
+            if approval.exception() is None:
+                approved_ids.add(contribution_id)
+                assert not isinstance(resend.exception(), errors.ContributionRejectedError)
+            else:
+                assert isinstance(resend.exception(), errors.ReviewError)
+    records = bank.client.list_contributions(name, bank.publish_version(), station_id="s1")
+    assert sorted(record.receipt.contribution_id for record in records) == sorted(approved_ids)
+
+
+def test_one_sequence_is_either_held_or_acknowledged(bank):
+    with ThreadPoolExecutor(2) as pool:
+        for sequence in range(20):
+            futures = [
+                pool.submit(bank.send_rows, gain * create_healthy_rows(), sequence)
+                for gain in (1000, 1)
+            ]
+            assert sum(isinstance(f.exception(), errors.ConflictError) for f in futures) == 1
+
+
+def test_quota_holds_under_concurrent_uploads_and_affects_nothing_else(bank):
+    def send_junk(sequence):
+        with pytest.raises(errors.HeldForReviewError) as caught:
+            bank.send_rows(1000 * create_healthy_rows(), sequence)
+        return caught.value
+
+    with ThreadPoolExecutor(4) as pool:
+        refusals = list(pool.map(send_junk, range(MAX_HELD_COUNT_PER_STATION + 8)))
+    unstored = [error for error in refusals if isinstance(error, errors.ReviewQuotaError)]
+    assert (len(bank.list_held_ids()), len(unstored)) == (MAX_HELD_COUNT_PER_STATION, 8)
+    with pytest.raises(errors.NotFoundError):
+        bank.client.get_contribution(bank.name, unstored[0].contribution_id)
+    bank.hold_upload(station_id="s2")
+    bank.send_rows(create_healthy_rows(), 1000)
+    bank.client.reject_contribution(bank.name, bank.list_held_ids()[0])
+    bank.hold_upload(1001)
+
+
+def test_client_without_reviews_waits_instead_of_resending(bank, monkeypatch):
+    """Release 0.2.0 has the same retries, but reads only an error's code."""
+    _, contribution_id = bank.hold_upload(2)
+    codes, create_error = [], transport.create_error
+
+    def ignore_review(response):
+        codes.append((response.code, response.review is not None))
+        return create_error(type(response)(code=response.code, message=response.message))
+
+    monkeypatch.setattr(transport, "create_error", ignore_review)
+    with pytest.raises(errors.NotFoundError):
+        bank.client.get_contribution(bank.name, contribution_id)
+    codes.clear()
+    rows = 1000 * create_healthy_rows(101)
+    with ThreadPoolExecutor(1) as pool, bank.cluster.create_client() as client:
+        upload = pool.submit(bank.send_rows, rows, client=client, timeout_seconds=600)
+        wait_until(lambda: upload.done() or len(codes) >= 20)
+        assert not upload.done()
+    assert {code for code, _ in codes} == {"overloaded"}
+    # Each of at most three rounds reaches two nodes, of which one did not yet know the upload.
+    assert 1 <= sum(is_upload for _, is_upload in codes) <= 6
+    receipt = bank.client.approve_contribution(bank.name, bank.list_held_ids()[1])
+    assert bank.send_rows(rows) == receipt
+
+
+def test_lost_vectors_make_the_upload_unknown_again(bank):
+    rows, contribution_id = bank.hold_upload()
+    wait_until(lambda: len(bank.list_held_blobs()) == 3)
+    for path in bank.list_held_blobs():
+        path.unlink()
+    with pytest.raises(errors.NotFoundError, match="must send them again"):
+        bank.client.approve_contribution(bank.name, contribution_id)
+    assert bank.list_held_ids() == []
+    with pytest.raises(errors.HeldForReviewError):
+        bank.send_rows(rows)
+    assert bank.client.approve_contribution(bank.name, contribution_id).row_count == len(rows)
+
+
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+def test_held_upload_outlives_collection_restarts_and_every_disk(tmp_path, metadata):
+    with LocalCluster(tmp_path, 3, metadata) as cluster:
+        bank = Bank(cluster)
+        (rows, held_id), (rejected_rows, rejected_id) = bank.hold_upload(1), bank.hold_upload(2)
+        bank.client.reject_contribution(bank.name, rejected_id)
+        garbage_paths = [bank.get_blob_directory(index) / ("0" * 64) for index in range(3)]
+        for path in garbage_paths:
+            path.write_bytes(b"unreferenced")
+        wait_until(lambda: bank.publish_version() and not any(p.exists() for p in garbage_paths))
+        for index in range(3):
+            cluster.kill_node(index)
+            shutil.rmtree(cluster.get_data_directory(index))
+            cluster.start_node(index)
+            cluster.wait_until_ready()
+            wait_until(lambda: all(node.admitted for node in bank.client.get_status().nodes))
+            assert bank.list_held_blobs([index])
+        for action in (cluster.kill_node, cluster.start_node):
+            for index in range(3):
+                action(index)
+        cluster.wait_until_ready()
+        with pytest.raises(errors.ContributionRejectedError):
+            bank.send_rows(rejected_rows, 2)
+        bank.client.wait_until_published(bank.client.approve_contribution(bank.name, held_id))
+        assert bank.client.score_patches(bank.name, rows).distances.max() == 0

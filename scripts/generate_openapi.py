@@ -16,6 +16,7 @@ from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import ledger, messages, reviews
+from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
@@ -189,6 +190,11 @@ OPERATIONS = {
     "find_missing_blobs": Operation("Return the digests still to upload.", list[str], list[str]),
     "store_blob": Operation("Store a blob and return its digest.", str, Content("Any bytes.")),
     "join_blobs": Operation("Concatenate stored blobs; return the digest.", str, list[str]),
+    "record_ancestors": Operation(
+        "Complete a restore: name the backup and then its ancestors.",
+        ClusterIdentity,
+        list[Ancestor],
+    ),
     "restore_head": Operation("Make an uploaded manifest the head; return its version.", int),
 }
 

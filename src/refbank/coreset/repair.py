@@ -82,7 +82,7 @@ def repair_bank(
             f"{bank.members.count} members of the coverage state"
         )
     new_ids = state.vector_count + np.arange(len(new_distances))
-    new = Assignments(new_ids, new_nearest_ids, new_distances)
+    new = Assignments(new_ids, np.asarray(new_nearest_ids), np.asarray(new_distances))
     bank.add_resident(new.select(~np.isin(new_ids, retracted_ids)), bank.indexes.epoch)
     bank.check_covering_rows()
     if proposal is not None:

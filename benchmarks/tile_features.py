@@ -1,10 +1,13 @@
 """Writes tile_normal.npy and tile_defective.npy, the real features that the benchmarks read.
 
+A `_sources.npy` file beside each holds two rows: each image's physical tile, and its exposure.
+
 Usage: python benchmarks/tile_features.py IMAGE_DIRECTORY OUTPUT_DIRECTORY
 It needs torch, transformers and pillow. IMAGE_DIRECTORY is a clone of the GitHub repository
 "abin24/Magnetic-tile-defect-datasets." (Huang et al., "Saliency of magnetic tile surface defects").
 """
 
+import re
 import sys
 from pathlib import Path
 
@@ -27,11 +30,22 @@ def extract_patches(model, path):
     return np.hstack([adaptive_avg_pool1d(values[0].flatten(1).T, 128) for values in maps])
 
 
+def parse_name(path):
+    """Return the frame number and the exposure of a file such as exp1_num_10181.jpg."""
+    numbers = re.findall(r"\d+", path.stem)
+    return int(numbers[-1]), int(numbers[0])
+
+
 if __name__ == "__main__":
     image_directory, output_directory = map(Path, sys.argv[1:])
     model = ResNetModel.from_pretrained("microsoft/resnet-50")
     normal_paths = set(image_directory.glob("MT_Free/**/*.jpg"))
     defective_paths = set(image_directory.glob("MT_*/**/*.jpg")) - normal_paths
     for kind, paths in ("normal", normal_paths), ("defective", defective_paths):
-        features = [extract_patches(model, path) for path in sorted(paths)]
+        paths = sorted(paths, key=parse_name)
+        frames, exposures = np.transpose([parse_name(path) for path in paths])
+        # One tile's exposures have close frame numbers.
+        tile_indices = np.cumsum(np.diff(frames, prepend=frames[0]) > 100)
+        np.save(output_directory / f"tile_{kind}_sources.npy", [tile_indices, exposures])
+        features = [extract_patches(model, path) for path in paths]
         np.save(output_directory / f"tile_{kind}.npy", features)

@@ -34,6 +34,7 @@ from refbank.protocol.messages import PartType
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex
 from refbank.search.components import COMPONENT_SAMPLE_ROWS
+from refbank.search.strata import select_largest_stratum
 from refbank.search.training import train_partition
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
@@ -51,7 +52,8 @@ def train_router(vectors: Vectors, shard_count: int, thread_count: int) -> Route
     """
     centers = None
     if shard_count > 1 and len(vectors):
-        centers = train_partition(vectors, np.inf, thread_count)[0].get_sites()
+        rows = select_largest_stratum(vectors)
+        centers = train_partition(rows, np.inf, thread_count)[0].get_sites()
     return Router.train(vectors, shard_count, thread_count, centers)
 
 

@@ -13,7 +13,7 @@ from refbank.errors import AuthenticationError, UnavailableError
 from refbank.files import AtomicFile, create_directory, write_checked_file
 from refbank.memory import read_total_memory_bytes
 from refbank.protocol.messages import Credential
-from refbank.search import compile_kernels
+from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission import Admission, open_metadata_store
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
@@ -170,7 +170,11 @@ class Node:
         start_background_task(saving, "saving the last state")
 
     async def _compile_kernels(self) -> None:
-        await asyncio.to_thread(compile_kernels)
+        try:
+            await asyncio.to_thread(compile_kernels)
+        except KernelCheckError as error:
+            logger.critical("the node stops: %s", error)
+            raise
         self._has_kernels = True
         self.peers.own_state_changed.notify()
         logger.info("kernels are compiled")

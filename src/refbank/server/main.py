@@ -15,6 +15,7 @@ import signal
 import socket
 import ssl
 import sys
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -25,16 +26,20 @@ from threadpoolctl import threadpool_limits
 
 from refbank.concurrency import log_loop_error
 from refbank.files import lock_directory
+from refbank.server.admission.tasks import run_until_first_ends
 from refbank.server.api.application import create_application
 from refbank.server.api.connections import AUTHENTICATION_SECONDS, Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig, read_node_config
+from refbank.server.identity.gate import Gate
 from refbank.server.logs import configure_logging
 from refbank.server.node import Node
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
+# Tells the process that replaces an outvoted one not to serve merely because no peer answers.
+_OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
 # libuv accepts one connection for each listener in an iteration of the event loop. With one
 # listener, a busy node leaves new connections waiting for seconds (journal/replica-choice.md).
 _LISTENER_COUNT = 16
@@ -57,6 +62,63 @@ def _configure_process() -> None:
     sys.setswitchinterval(0.0005)
 
 
+@contextlib.asynccontextmanager
+async def _serve_application(
+    config: NodeConfig, listener: socket.socket, application: web.Application
+) -> AsyncIterator[ConnectionRegistry]:
+    loop, ssl_context = asyncio.get_running_loop(), None
+    if urlsplit(config.member.url).scheme == "https":
+        ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        ssl_context.load_cert_chain(config.certificate, config.private_key)
+    connections = ConnectionRegistry()
+    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=1.0)
+    await runner.setup()
+    assert runner.server is not None
+    servers = [
+        await loop.create_server(
+            functools.partial(Connection, runner.server, connections),
+            sock=listener.dup(),
+            backlog=4096,
+            ssl=ssl_context,
+            ssl_handshake_timeout=AUTHENTICATION_SECONDS if ssl_context else None,
+        )
+        for _ in range(_LISTENER_COUNT)
+    ]
+    try:
+        yield connections
+    finally:
+        for server in servers:
+            server.close()
+        await runner.cleanup()
+
+
+async def _run_until_stopped(
+    config: NodeConfig, listener: socket.socket, stop_requested: asyncio.Event
+) -> None:
+    node = Node(config)
+    async with _serve_application(config, listener, create_application(node)) as connections:
+        listener.close()
+
+        async def close_revoked_connections() -> None:
+            connections.close_connections(node.catalog.revoked_ids)
+
+        revoking = asyncio.create_task(
+            run_periodically(close_revoked_connections, 1.0, node.catalog.changed)
+        )
+        gc.freeze()
+        running = asyncio.create_task(node.run())
+        stopping = asyncio.create_task(stop_requested.wait())
+        await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
+        node.start_draining()
+        await asyncio.sleep(_DRAIN_SECONDS)
+    revoking.cancel()
+    running.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await running
+    if node.identity.is_outvoted:
+        os.environ[_OUTVOTED_VARIABLE] = "1"
+
+
 async def _serve_requests(config: NodeConfig) -> bool:
     """Return whether the node must restart."""
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
@@ -64,49 +126,14 @@ async def _serve_requests(config: NodeConfig) -> bool:
     loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
-    node, url, ssl_context = Node(config), urlsplit(config.member.url), None
-    if url.scheme == "https":
-        ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        ssl_context.load_cert_chain(config.certificate, config.private_key)
-    connections = ConnectionRegistry()
-    runner = web.AppRunner(
-        create_application(node), handler_cancellation=True, shutdown_timeout=1.0
-    )
-    await runner.setup()
-    assert runner.server is not None
-    create_connection = functools.partial(Connection, runner.server, connections)
+    gate = Gate(config, was_refused=os.environ.pop(_OUTVOTED_VARIABLE, None) is not None)
+    address = (config.listen_host, urlsplit(config.member.url).port)
     family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
-    with socket.create_server((config.listen_host, url.port), family=family) as listener:
-        servers = [
-            await loop.create_server(
-                create_connection,
-                sock=listener.dup(),
-                backlog=4096,
-                ssl=ssl_context,
-                ssl_handshake_timeout=AUTHENTICATION_SECONDS if ssl_context else None,
-            )
-            for _ in range(_LISTENER_COUNT)
-        ]
-
-    async def close_revoked_connections() -> None:
-        connections.close_connections(node.catalog.revoked_ids)
-
-    revoking = asyncio.create_task(
-        run_periodically(close_revoked_connections, 1.0, node.catalog.changed)
-    )
-    gc.freeze()
-    running = asyncio.create_task(node.run())
-    stopping = asyncio.create_task(stop_requested.wait())
-    await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
-    node.start_draining()
-    await asyncio.sleep(_DRAIN_SECONDS)
-    for server in servers:
-        server.close()
-    await runner.cleanup()
-    revoking.cancel()
-    running.cancel()
-    with contextlib.suppress(asyncio.CancelledError):
-        await running
+    with socket.create_server(address, family=family) as listener:
+        async with _serve_application(config, listener, gate.create_application()):
+            await run_until_first_ends(gate.wait_until_passed(), stop_requested.wait())
+        if not stop_requested.is_set():
+            await _run_until_stopped(config, listener, stop_requested)
     return not stop_requested.is_set()
 
 

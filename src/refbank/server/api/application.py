@@ -18,13 +18,15 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.credentials import verify_token
+from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
-from refbank.protocol.messages import Credential, ErrorResponse, Member
+from refbank.protocol.messages import Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
+from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
@@ -45,6 +47,7 @@ from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.versions import VersionApi
+from refbank.server.identity.survey import IDENTITY_PATH
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
 
@@ -71,15 +74,16 @@ def _authenticate_request(node: Node, request: web.Request) -> Credential:
     return credential
 
 
-def _create_error_response(error: RefbankError) -> web.Response:
-    response = create_json_response(
-        ErrorResponse(code=error.code, message=str(error)), error.http_status
-    )
-    if isinstance(error, AuthenticationError):
-        response.headers["WWW-Authenticate"] = 'Basic realm="refbank: the token is the password"'
-    elif isinstance(error, UnavailableError):
-        response.headers["Retry-After"] = "1"
-    return response
+def _check_cluster(node: Node, request: web.Request, credential: Credential) -> None:
+    """Refuse a request that is meant for another cluster, before it has any effect."""
+    cluster_id, is_node = request.headers.get(CLUSTER_ID_HEADER), credential.role == "node"
+    # Clients may omit the header. A node that omits it from a message runs release 0.2.0.
+    if cluster_id is None and not (is_node and request.method != "GET"):
+        return
+    if is_node:
+        node.identity.record_peer(credential.subject, cluster_id)
+    if request.path != IDENTITY_PATH:
+        node.identity.check_caller(cluster_id)
 
 
 async def _list_members_in_scope(
@@ -102,6 +106,7 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
             raise AuthenticationError(
                 f"role={credential.role!r} may not call {endpoint.method} {endpoint.path}"
             )
+        _check_cluster(node, request, credential)
         if endpoint.roles != NODES:
             check_body_size(request, endpoint.max_body_bytes)
             node.check_readiness()
@@ -130,14 +135,14 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
             record_request(endpoint.path, error.code, time.perf_counter() - started_at)
             return create_review_response(error, is_upload=endpoint.method == "POST")
         except RefbankError as error:
-            response = _create_error_response(error)
+            response = create_error_response(error)
         except OSError as error:
             node.disk.record_error(error)
             logger.warning("%s %s failed: %s", endpoint.method, endpoint.path, error)
-            response = _create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
+            response = create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
         except Exception:
             logger.exception("%s %s failed", endpoint.method, endpoint.path)
-            response = _create_error_response(RefbankError("internal error; see the node's log"))
+            response = create_error_response(RefbankError("internal error; see the node's log"))
         if endpoint.roles != NODES:
             record_request(endpoint.path, response.status, time.perf_counter() - started_at)
         return response
@@ -187,15 +192,18 @@ def create_application(node: Node) -> web.Application:
             _authenticate_request(node, request)  # A client then keeps its connection.
         response = create_json_response({"status": "ready"})
         if not node.is_ready or node.is_draining:
-            response = _create_error_response(UnavailableError("the node is not ready"))
+            response = create_error_response(UnavailableError("the node is not ready"))
         return _close_if_unauthenticated(request, response)
+
+    async def add_cluster_header(_: web.Request, response: web.StreamResponse) -> None:
+        response.headers[CLUSTER_HEADER] = node.identity.format_header()
 
     async def refuse_unknown_path(request: web.Request) -> web.StreamResponse:
         try:
             _authenticate_request(node, request)
             raise NotFoundError(f"no endpoint matches {request.method} {request.path!r:.200}")
         except RefbankError as error:
-            return _close_if_unauthenticated(request, _create_error_response(error))
+            return _close_if_unauthenticated(request, create_error_response(error))
 
     application = web.Application()
     score_budget = MemoryBudget(_BODY_MEMORY_BYTES, _SCORE_WAIT_SECONDS)
@@ -206,6 +214,7 @@ def create_application(node: Node) -> web.Application:
         application.router.add_route(
             endpoint.method, endpoint.path, handler, expect_handler=_defer_continue
         )
+    application.on_response_prepare.append(add_cluster_header)
     application.router.add_get("/health", get_health)
     application.router.add_route(
         "*", "/{path:.*}", refuse_unknown_path, expect_handler=_defer_continue

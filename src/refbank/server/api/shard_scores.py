@@ -24,6 +24,7 @@ from refbank.protocol.frames import (
     FrameStream,
     encode_frame,
 )
+from refbank.protocol.identity import CLUSTER_HEADER
 from refbank.protocol.messages import Credential, ErrorResponse
 from refbank.protocol.scores import SHARD_SCORES_PATH, ShardReply, ShardRequest
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
@@ -40,8 +41,8 @@ _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
 _EXTENSION_DECODER = msgspec.json.Decoder(Extension)
 _UPGRADE_RESPONSE = (
     "HTTP/1.1 101 Switching Protocols\r\n"
-    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n{EXTENSIONS_HEADER}: 1\r\n\r\n"
-).encode()
+    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n{EXTENSIONS_HEADER}: 1\r\n"
+)
 
 
 def _decode_header(frame: Frame) -> tuple[ShardRequest | None, Extension]:
@@ -65,7 +66,8 @@ class ShardScoreApi:
     async def score_shards(self, request: web.Request) -> web.Response:
         if request.headers.get("Upgrade") != UPGRADE_PROTOCOL or request.transport is None:
             raise InvalidInputError(f"expected the header 'Upgrade: {UPGRADE_PROTOCOL}'")
-        request.transport.write(_UPGRADE_RESPONSE)
+        cluster_line = f"{CLUSTER_HEADER}: {self.node.identity.format_header()}\r\n"
+        request.transport.write(f"{_UPGRADE_RESPONSE}{cluster_line}\r\n".encode())
         stream = FrameStream(request.transport)
         session = _Session(self, stream, request[CREDENTIAL_KEY], request[RESERVATION_KEY])
         try:

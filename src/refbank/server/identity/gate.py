@@ -7,11 +7,8 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import os
 import random
 import secrets
-import socket
-import ssl
 import time
 from collections.abc import Callable, Mapping
 
@@ -48,8 +45,6 @@ from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 
 BALLOT_PATH = "/internal/identity/ballots"
-# Set for the process that follows an outvoted one, so that silence does not reinstate the disk.
-OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
 _STARTING_INTERVAL_SECONDS = 0.2
 _REFUSED_INTERVAL_SECONDS = 1.0
 
@@ -72,7 +67,11 @@ async def _read_sqlite_owner(config: NodeConfig) -> Mapping[str, Record]:
 
 class Gate:
     def __init__(self, config: NodeConfig, *, was_refused: bool) -> None:
-        """`was_refused`: the previous process of this node saw another cluster prevail."""
+        """`was_refused`: the previous process of this node saw another cluster prevail.
+
+        Raises ConflictError for a disk that no peer could vouch for.
+        """
+        check_own_disk(config)
         self._config, self._label, self._survey = config, load_label(config), Survey(config)
         self._has_own_bundle = self._label.deployment_id == config.deployment_id
         self._was_refused = was_refused
@@ -126,8 +125,13 @@ class Gate:
             return create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
 
     def create_application(self) -> web.Application:
+        async def handle_request(request: web.Request) -> web.Response:
+            response = await self._answer_request(request)
+            response.force_close()  # The caller's next request may be for the running node.
+            return response
+
         application = web.Application()
-        application.router.add_route("*", "/{path:.*}", self._answer_request)
+        application.router.add_route("*", "/{path:.*}", handle_request)
         return application
 
     # Forming a new cluster
@@ -273,19 +277,3 @@ class Gate:
         assert self._label.identity is not None
         records = await _read_sqlite_owner(config)
         check_store_records(records, self._label.identity, name_store(config))
-
-
-async def pass_gate(
-    config: NodeConfig, listener: socket.socket, ssl_context: ssl.SSLContext | None
-) -> None:
-    """Answer on a copy of `listener` until the node may run. Raises for a disk that no peer
-    could vouch for."""
-    check_own_disk(config)
-    gate = Gate(config, was_refused=os.environ.pop(OUTVOTED_VARIABLE, None) is not None)
-    runner = web.AppRunner(gate.create_application(), access_log=None, shutdown_timeout=1.0)
-    await runner.setup()
-    try:
-        await web.SockSite(runner, listener.dup(), ssl_context=ssl_context, backlog=4096).start()
-        await gate.wait_until_passed()
-    finally:
-        await runner.cleanup()

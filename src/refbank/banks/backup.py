@@ -35,6 +35,7 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     credentials: tuple[Credential, ...] = ()  # without tokens
     authority_digest: str | None = None  # of the cluster's CA certificate, if the client had one
     cluster: ClusterIdentity | None = None  # None if release 0.2.0 wrote the backup
+    receipt_keys: tuple[str, ...] = ()  # public keys that verify the signatures of receipts
 
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores this backup."""

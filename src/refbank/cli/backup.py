@@ -62,6 +62,13 @@ def print_index(index: BackupIndex, as_json: bool) -> None:
         print_table(("part type", "version", "digest"), rows)
 
 
+def _list_receipt_keys(client: Client) -> tuple[str, ...]:
+    try:
+        return tuple(client.list_receipt_keys())
+    except NotFoundError:  # A node of release 0.2.0 signs no receipts.
+        return ()
+
+
 def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool) -> None:
     def download_blob(digest: str) -> None:
         download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
@@ -127,6 +134,7 @@ def run_backup_command(
             credentials=credentials,
             authority_digest=read_authority_digest(config),
             cluster=identity,
+            receipt_keys=_list_receipt_keys(client),
         )
         if classify_cluster(identity, client.get_cluster_identity()) != "same":
             raise UnavailableError("the cluster was restored during the backup; retry")

@@ -91,6 +91,8 @@ async def _open_restore_client(config: ClientConfig) -> AsyncIterator[RestoreCli
 
 async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
     async with _open_restore_client(config) as restore:
+        for public_key in index.receipt_keys:
+            await restore.restore_receipt_key(public_key)
         await restore.record_ancestors(index.list_lineage())
 
 

@@ -34,6 +34,10 @@ class RestoreClient:
         path = "/v1/restore/credentials"
         await self._request("POST", path, Credential, DEFAULT_TIMEOUT_SECONDS, message=credential)
 
+    async def restore_receipt_key(self, public_key: str) -> None:
+        path = f"/v1/restore/receipt-keys/{validate_digest(public_key, 'public_key')}"
+        await self._request("PUT", path, list[str], DEFAULT_TIMEOUT_SECONDS)
+
     async def find_missing_blobs(self, part_type: str, digests: Sequence[str]) -> list[str]:
         path, missing = format_path(part_type, "restore", "missing-blobs"), []
         for start in range(0, len(digests), PAGE_SIZE):

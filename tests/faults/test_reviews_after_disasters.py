@@ -1,0 +1,83 @@
+"""What was acknowledged once is not screened again, and a recovery keeps every review."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from refbank import Station, errors
+from refbank.testing import LocalCluster
+
+pytestmark = pytest.mark.timeout(900)
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "refbank", *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def create_bank(client, create_rows):
+    client.create_part_type("door", 16, 5000)
+    receipt = client.submit_contribution("door", create_rows(300, 0), station_id="s0", sequence=1)
+    client.wait_until_published(receipt)
+
+
+def hold_upload(client, rows, station_id, **options):
+    with pytest.raises(errors.HeldForReviewError) as caught:
+        client.submit_contribution("door", rows, station_id=station_id, sequence=1, **options)
+    return caught.value.contribution_id
+
+
+def test_approved_upload_is_not_screened_after_two_restores_with_new_secrets(tmp_path, create_rows):
+    rows, patches = 1000 * create_rows(100, 1), 10**6 * create_rows(100, 2)
+    options = {"station_id": "camera", "state_directory": tmp_path / "station"}
+    with LocalCluster(tmp_path / "cluster-0", 1) as cluster:
+        client = cluster.create_client()
+        create_bank(client, create_rows)
+        run_command("backup", tmp_path / "backup-0", "--config", cluster.client_config_path)
+        receipt = client.approve_contribution("door", hold_upload(client, rows, "s1"))
+        with Station(client, "door", **options) as station:
+            station.add_approved_patches(patches)
+            assert station.sync_contributions() == []
+            (held,) = client.list_held_contributions("door")
+            client.wait_until_published(client.approve_contribution("door", held.contribution_id))
+            assert len(station.sync_contributions()) == 1
+    for index in (1, 2):
+        with LocalCluster(tmp_path / f"cluster-{index}", 1) as cluster:
+            config = ("--config", cluster.client_config_path)
+            run_command("restore", tmp_path / f"backup-{index - 1}", *config)
+            run_command("backup", tmp_path / f"backup-{index}", *config)
+            admin = cluster.create_client()
+            clients = {
+                name: cluster.create_client(admin.create_credential("station", name).token)
+                for name in ("s1", "s2", "camera")
+            }
+            proof = {"receipt_signature": receipt.signature}
+            forged_id = hold_upload(clients["s2"], rows, "s2", **proof)
+            resent = clients["s1"].submit_contribution(
+                "door", rows, station_id="s1", sequence=1, **proof
+            )
+            assert resent.contribution_id == receipt.contribution_id
+            with Station(clients["camera"], "door", **options) as station:
+                (resent,) = station.sync_contributions()
+            admin.wait_until_published(resent)
+            assert admin.score_patches("door", np.concatenate([rows, patches])).distances.max() == 0
+            assert [h.contribution_id for h in admin.list_held_contributions("door")] == [forged_id]
+
+
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+def test_recovery_keeps_held_and_rejected_uploads(tmp_path, create_rows, metadata):
+    with LocalCluster(tmp_path, 1, metadata) as cluster:
+        client, rows = cluster.create_client(), 1000 * create_rows(100, 1)
+        create_bank(client, create_rows)
+        held_id = hold_upload(client, rows, "s1")
+        client.reject_contribution("door", hold_upload(client, rows, "s2"))
+        cluster.stop_node(0)
+        run_command("cluster", "recover", "--config", cluster.get_config_path(0), "--yes")
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        with pytest.raises(errors.ContributionRejectedError):
+            client.submit_contribution("door", rows, station_id="s2", sequence=1)
+        client.wait_until_published(client.approve_contribution("door", held_id))

@@ -63,8 +63,7 @@ def test_the_cost_sample_searches_bank_rows_and_uploads_apart_and_no_row_finds_i
         pair_seconds = cost_sampling.measure_stored_uploads(
             publisher.store.directory, 8, publisher.head, uploads, [contribution.blob]
         )
-    # The second upload is too small to redraw the sample.
-    assert searches == [(80, 20), (20, 20), (80, 10), (20, 10), (80, 30), (60, 30)]
+    assert searches == [(80, 20), (20, 20), (80, 10), (30, 10), (80, 30), (60, 30)]
     assert pair_seconds == [pytest.approx(1 / 30 / 140)]
 
     rows = publisher.rng.standard_normal((10, 8), np.float32)

@@ -90,6 +90,9 @@ def test_only_a_large_backlog_is_sampled():
     )
     assert not (hourly.refusal or hourly.needs_sample or hourly.should_sample)
     assert large.needs_sample
+    # In an empty bank they would be cheap, unless only float64 tells them apart.
+    first = PendingUploads(create_flood(4000, np.nan)[:90]).decide_admission(upload, EMPTY_BANK)
+    assert first.needs_sample
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -17,88 +17,103 @@ from refbank.banks.vector_reader import VectorReader
 from refbank.coreset.repair import hash_vectors
 from refbank.protocol.manifests import Manifest
 from refbank.search import ExactIndex, compile_kernels, search_indexes
-from refbank.vectors import VectorIds, Vectors
+from refbank.vectors import Vectors
 
-_INDEX_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
-_MAX_INDEX_ROW_COUNT = 2**17
+_SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
+_MAX_SAMPLE_ROW_COUNT = 2**17
+_MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
 _QUERY_COUNT = 512  # of each upload; fewer share too little work to resemble a merge's batches
-_MAX_UNINDEXED_FRACTION = 1 / 8  # of the sampled rows; with more new rows, the sample is redrawn
 
 
 @dataclass(frozen=True)
 class _Sample:
+    """The same fraction of the bank and of each upload."""
+
     key: tuple[Path, str | None]  # the part type's directory and the digest of its head
+    fraction: float
     # They are searched apart, as in a merge: a neighbor among the uploads does not prune the bank.
     bank_index: ExactIndex
     upload_index: ExactIndex
     row_count: int  # of both, including the duplicates that `upload_index` omits
-    population_count: int
-    first_ids: dict[str, int]  # by blob: `upload_index`'s ID of the first row of each upload in it
+    id_ranges: dict[str, tuple[int, int]]  # by blob, in `upload_index`
+
+    def count_rows(self, row_count: int) -> int:
+        return math.ceil(self.fraction * row_count)
+
+    def add_uploads(self, shuffled_rows: dict[str, Vectors]) -> _Sample:
+        """A merge indexes one copy of a row, and so never refines a tie between all copies."""
+        if not shuffled_rows:
+            return self
+        ranges, end = dict(self.id_ranges), self.row_count
+        for blob, rows in shuffled_rows.items():
+            ranges[blob] = end, (end := end + len(rows))
+        rows = np.concatenate(list(shuffled_rows.values()))
+        distinct = np.unique(hash_vectors(rows), return_index=True)[1]
+        index = self.upload_index.update(rows[distinct], self.row_count + distinct, [])
+        return replace(self, upload_index=index, row_count=end, id_ranges=ranges)
+
+    def time_pair(self, blob: str, shuffled_rows: Vectors) -> float:
+        """The leading `shuffled_rows` are in the sample, and must not find themselves there."""
+        own_ids = np.arange(len(shuffled_rows)) + self.id_ranges[blob][0]
+        own_ids[own_ids >= self.id_ranges[blob][1]] = -1
+        started_at = time.thread_time()
+        search_indexes([self.bank_index], shuffled_rows)
+        search_indexes([self.upload_index], shuffled_rows, excluded_row_ids=own_ids)
+        return (time.thread_time() - started_at) / len(shuffled_rows) / self.row_count
 
 
 _cached_samples: list[_Sample] = []  # at most one
 
 
-def _open_uploads(
-    directory: Path, dimension: int, uploads: Sequence[Leaf]
-) -> tuple[VectorReader, list[int]]:
-    """Return a reader of the concatenated `uploads`, and each one's first ID, with the end."""
-    first_ids = np.cumsum([0, *(upload.row_count for upload in uploads)])
-    table = create_leaf_table(uploads)
-    table["first_vector_id"] = first_ids[:-1]
-    return VectorReader(open_blob_store(directory), table, dimension), first_ids.tolist()
+def _read_shuffled_rows(directory: Path, dimension: int, upload: Leaf, count: int) -> Vectors:
+    """Return the first `count` rows of an order that depends only on the upload."""
+    reader = VectorReader(open_blob_store(directory), create_leaf_table([upload]), dimension)
+    indices = np.random.default_rng(upload.digest_key).permutation(upload.row_count)[:count]
+    return reader.read_vectors(upload.first_vector_id + indices)
 
 
-def _index_distinct_rows(rows: Vectors, row_ids: VectorIds) -> ExactIndex:
-    """A merge indexes one copy of a row, and so never refines a tie between all copies."""
-    distinct = np.unique(hash_vectors(rows), return_index=True)[1]
-    return ExactIndex.build(rows[distinct], row_ids=row_ids[distinct])
-
-
-def _draw_sample(
-    directory: Path, dimension: int, head: Manifest | None, uploads: Sequence[Leaf]
+def _sample_bank(
+    directory: Path, dimension: int, head: Manifest | None, fraction: float
 ) -> _Sample:
-    reader, first_ids = _open_uploads(directory, dimension, uploads)
-    population_count = first_ids[-1] + (head.row_count if head else 0)
-    count = min(population_count, _INDEX_VALUE_COUNT // dimension, _MAX_INDEX_ROW_COUNT)
-    ids = np.sort(np.random.default_rng(0).choice(population_count, count, replace=False))
-    upload_ids, positions = ids[ids < first_ids[-1]], ids[ids >= first_ids[-1]] - first_ids[-1]
-    upload_index = _index_distinct_rows(reader.read_vectors(upload_ids), upload_ids)
-    bank_rows = np.empty((0, dimension), np.float32)
+    compile_kernels()  # outside the timed searches
+    rows = no_rows = np.empty((0, dimension), np.float32)
     if head is not None:
         store = PartTypeStore(directory)
         store.extend_history(head)
-        bank_reader = VectorReader(store.blobs, store.history.get_table(), dimension)
-        bank_rows = bank_reader.read_vectors(read_row_ids(store, head)[positions])
-    compile_kernels()  # outside the timed searches
-    blobs = [upload.blob for upload in uploads]
+        row_ids = np.random.default_rng(0).permutation(read_row_ids(store, head))
+        reader = VectorReader(store.blobs, store.history.get_table(), dimension)
+        rows = reader.read_vectors(row_ids[: math.ceil(fraction * len(row_ids))])
     key = (directory, head.digest if head else None)
-    first_ids_by_blob = dict(zip(blobs, first_ids, strict=False))
-    return _Sample(
-        key, ExactIndex.build(bank_rows), upload_index, count, population_count, first_ids_by_blob
-    )
+    return _Sample(key, fraction, ExactIndex.build(rows), ExactIndex.build(no_rows), len(rows), {})
 
 
 def _get_sample(
-    directory: Path, dimension: int, head: Manifest | None, uploads: Sequence[Leaf]
+    directory: Path,
+    dimension: int,
+    head: Manifest | None,
+    uploads: Sequence[Leaf],
+    unstored_row_count: int = 0,
 ) -> _Sample:
-    for sample in _cached_samples:
-        unindexed_count = sum(u.row_count for u in uploads if u.blob not in sample.first_ids)
-        is_same_bank = sample.key == (directory, head.digest if head else None)
-        if is_same_bank and unindexed_count <= _MAX_UNINDEXED_FRACTION * sample.population_count:
-            return sample
-    _cached_samples[:] = [_draw_sample(directory, dimension, head, uploads)]
-    return _cached_samples[0]
-
-
-def _time_query(
-    sample: _Sample, queries: Vectors, own_ids: VectorIds | None, *new_indexes: ExactIndex
-) -> float:
-    """`own_ids` are the queries' row IDs: a row that found itself would prune all others."""
-    started_at = time.thread_time()
-    search_indexes([sample.bank_index], queries)
-    search_indexes([sample.upload_index, *new_indexes], queries, excluded_row_ids=own_ids)
-    return (time.thread_time() - started_at) / len(queries)
+    """Return a sample that has all `uploads`, and keep it for the next call."""
+    row_count = unstored_row_count + sum(upload.row_count for upload in uploads)
+    row_count += head.row_count if head else 0
+    fraction = min(min(_SAMPLE_VALUE_COUNT // dimension, _MAX_SAMPLE_ROW_COUNT) / row_count, 1.0)
+    sample = _cached_samples.pop() if _cached_samples else None
+    if (
+        sample is None
+        or sample.key != (directory, head.digest if head else None)
+        or not fraction / _MAX_GROWTH <= sample.fraction <= fraction * _MAX_GROWTH
+    ):
+        sample = _sample_bank(directory, dimension, head, fraction)
+    sample = sample.add_uploads(
+        {
+            u.blob: _read_shuffled_rows(directory, dimension, u, sample.count_rows(u.row_count))
+            for u in uploads
+            if u.blob not in sample.id_ranges
+        }
+    )
+    _cached_samples.append(sample)
+    return sample
 
 
 def measure_stored_uploads(
@@ -113,15 +128,11 @@ def measure_stored_uploads(
     `uploads` are all that await a merge into `head`, and include `measured_blobs`. A larger index
     prunes a larger share of its rows, so the result overestimates data that can be pruned.
     """
-    sample, pair_seconds = _get_sample(directory, dimension, head, uploads), []
-    uploads_by_blob = {upload.blob: upload for upload in uploads}
-    for blob in measured_blobs:
-        upload = uploads_by_blob[blob]
-        rows = np.random.default_rng().permutation(upload.row_count)[:_QUERY_COUNT]
-        queries = _open_uploads(directory, dimension, [upload])[0].read_vectors(rows)
-        own_ids = rows + sample.first_ids[blob] if blob in sample.first_ids else None
-        pair_seconds.append(_time_query(sample, queries, own_ids) / sample.row_count)
-    return pair_seconds
+    sample, by_blob = _get_sample(directory, dimension, head, uploads), {u.blob: u for u in uploads}
+    return [
+        sample.time_pair(b, _read_shuffled_rows(directory, dimension, by_blob[b], _QUERY_COUNT))
+        for b in measured_blobs
+    ]
 
 
 def measure_new_upload(
@@ -133,10 +144,6 @@ def measure_new_upload(
     row_count: int,
 ) -> list[float]:
     """Like `measure_stored_uploads`, for some of the `row_count` rows of one more upload."""
-    sample = _get_sample(directory, dimension, head, uploads)
-    sampled_fraction = (sample.row_count + 1) / (sample.population_count + 1)
-    rows = shuffled_rows[: math.ceil(sampled_fraction * row_count)]
-    ids = sample.population_count + np.arange(len(shuffled_rows))
-    index = _index_distinct_rows(rows, ids[: len(rows)])
-    seconds = _time_query(sample, shuffled_rows[:_QUERY_COUNT], ids[:_QUERY_COUNT], index)
-    return [seconds / (sample.row_count + len(rows))]
+    sample = _get_sample(directory, dimension, head, uploads, row_count)
+    sample = sample.add_uploads({"new": shuffled_rows[: sample.count_rows(row_count)]})
+    return [sample.time_pair("new", shuffled_rows[:_QUERY_COUNT])]

@@ -15,6 +15,8 @@ from refbank.protocol.messages import PartType
 Seconds = NDArray[np.float64]
 
 _UNPRUNED_SECONDS_PER_VALUE = 4e-12  # of one pair, on one core
+# Rows that float32 cannot tell apart, such as tiny ones, are compared with each other in float64.
+_REFINED_SECONDS_PER_VALUE = 1e-10
 _MIN_PAIR_VALUE_COUNT = 32  # The kernels pad shorter rows.
 # If the new rows exceed the free ones, the merge selects among them and rescores evicted rows.
 _BANK_PASS_COUNT, _SELECTION_PASS_COUNT = 2.5, 1.4
@@ -47,3 +49,9 @@ def estimate_merge_seconds(
         + search_seconds / (_THREAD_EFFICIENCY * thread_count)
     )
     return seconds
+
+
+def estimate_refinement_seconds(dimension: int, row_count: int, thread_count: int) -> float:
+    """Return the duration of comparing `row_count` rows with each other, all in float64."""
+    pair_seconds = _REFINED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
+    return row_count**2 * pair_seconds / (_THREAD_EFFICIENCY * thread_count)

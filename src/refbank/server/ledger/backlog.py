@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import functools
+import math
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 
 from refbank.errors import InvalidInputError, OverloadedError
@@ -57,6 +58,7 @@ class Backlog:
         self._thread_count = merge_thread_count
         self._costs: dict[str, MergeCosts] = {}
         self._samplings = SingleFlight()
+        self._waiting_counts: Counter[str] = Counter()
         self.workers = WorkerPool()  # not that of the merges, which would delay admission
 
     async def poll_backlog(self) -> None:
@@ -79,7 +81,8 @@ class Backlog:
             head, work = self._catalog.heads.get(name), self.pending.get(name)
             if work is None or work.head_version != (head.version if head else 0):
                 work = PendingWork(head.version if head else 0)
-            if work.revision != revision:
+            # Uploads that wait for a sample are not a pause, after which a merge would start.
+            if work.revision != revision or self._waiting_counts[name]:
                 work.revision, work.changed_at = revision, now
             if work.lease != (lease := result.records.get(keys.LEASES + name)):
                 work.lease, work.lease_changed_at = lease, now
@@ -130,13 +133,24 @@ class Backlog:
         uploads = self._get_costs(archive.name).get_uploads()
         verdict = uploads.decide_admission(upload, self._create_context(archive.part_type))
         if verdict.should_sample or verdict.needs_sample:
-            self._samplings.start_task(
-                f"sampling of {archive.name}", functools.partial(self._sample_tail, archive)
-            )
+            self._start_sampling(archive)
         return verdict
 
-    async def _sample_tail(self, archive: Archive) -> None:
-        await self._get_costs(archive.name).sample_tail(archive, self.workers)
+    def _start_sampling(self, archive: Archive) -> asyncio.Task[None]:
+        return self._samplings.start_task(
+            f"sampling of {archive.name}",
+            lambda: self._get_costs(archive.name).sample_tail(archive, self.workers),
+        )
+
+    async def _sample_upload(
+        self, archive: Archive, upload: PendingUpload, vectors: Vectors
+    ) -> PendingUpload:
+        """Wait for the tail's sample, and measure `upload` too if the verdict depends on it."""
+        await asyncio.shield(self._start_sampling(archive))
+        if not self._decide_admission(archive, upload).needs_sample:
+            return upload
+        costs = self._get_costs(archive.name)
+        return await costs.sample_candidate(archive, self.workers, upload, vectors)
 
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
         """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
@@ -151,18 +165,18 @@ class Backlog:
         name, upload = archive.name, PendingUpload(station_id, len(vectors))
         self._get_costs(name).release_upload(contribution_id)  # of an attempt that failed
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
-            await asyncio.shield(self._samplings.tasks[f"sampling of {name}"])
+            self._waiting_counts[name] += 1
+            try:
+                upload = await self._sample_upload(archive, upload, vectors)
+            finally:
+                self._waiting_counts[name] -= 1
             verdict = self._decide_admission(archive, upload)
-        if verdict.needs_sample:
-            costs = self._get_costs(name)
-            upload = await costs.sample_candidate(archive, self.workers, upload, vectors)
-            verdict = self._decide_admission(archive, upload)
-            if verdict.own_seconds > MAX_UPLOAD_SECONDS:
-                raise InvalidInputError(
-                    f"merging the {len(vectors)} rows of vectors into part_type={name!r} would "
-                    f"take about {verdict.own_seconds:.0f} s; the limit of one contribution is "
-                    f"{MAX_UPLOAD_SECONDS:.0f} s, so check the features or split it"
-                )
+        if verdict.own_seconds > MAX_UPLOAD_SECONDS and not math.isnan(upload.pair_seconds):
+            raise InvalidInputError(
+                f"merging the {len(vectors)} rows of vectors into part_type={name!r} would take "
+                f"about {verdict.own_seconds:.0f} s; the limit of one contribution is "
+                f"{MAX_UPLOAD_SECONDS:.0f} s, so check the features or split it"
+            )
         if verdict.refusal:
             raise _create_refusal(name, verdict)
         self._get_costs(name).reserve_upload(contribution_id, upload, time.monotonic())

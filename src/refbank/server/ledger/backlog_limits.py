@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.banks.costs import Seconds, estimate_merge_seconds
+from refbank.banks.costs import Seconds, estimate_merge_seconds, estimate_refinement_seconds
 from refbank.protocol.messages import PartType
 
 _MAX_AGE_SECONDS = 400.0
@@ -24,6 +24,7 @@ MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
 # Of the uploads that are estimated at the worst case, which a slower processor can exceed.
 _BACKGROUND_SAMPLING_SECONDS, _MAX_UNSAMPLED_SECONDS = 100.0, 160.0
 _MIN_SAMPLING_GAIN_SECONDS = 20.0
+_BACKGROUND_REFINEMENT_SECONDS, _MAX_REFINEMENT_SECONDS = 100.0, 400.0  # likewise, among themselves
 
 
 @dataclass(frozen=True)
@@ -98,12 +99,17 @@ class PendingUploads:
         refusal, is_final = find_refusal(seconds), find_refusal(least_seconds) is not None
         gain_seconds = context.slowdown * (seconds - least_seconds)[is_unsampled].sum()
         threshold = _MIN_SAMPLING_GAIN_SECONDS if refusal else _MAX_UNSAMPLED_SECONDS
+        refinement_seconds = estimate_refinement_seconds(
+            context.part_type.dimension, int(row_counts[is_unsampled].sum()), context.thread_count
+        )
+        is_uncertain = gain_seconds > threshold or refinement_seconds > _MAX_REFINEMENT_SECONDS
         own_seconds = float(_estimate_seconds(context, row_counts[-1:], pair_seconds[-1:])[0])
         return Verdict(
             refusal,
             own_seconds,
-            needs_sample=not is_final and gain_seconds > threshold,
-            should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS,
+            needs_sample=not is_final and is_uncertain,
+            should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS
+            or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS,
         )
 
 

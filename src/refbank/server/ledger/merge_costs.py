@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import logging
 import time
 from dataclasses import replace
@@ -18,7 +19,7 @@ from refbank.server.merging.workers import WorkerPool
 from refbank.vectors import Vectors
 
 _RESERVATION_SECONDS = 30.0  # An admitted upload that is not in the tail by then has failed.
-_CANDIDATE_VALUE_COUNT = 2**22  # of an upload that is not stored yet, sent to the worker
+_CANDIDATE_VALUE_COUNT = 2**24  # of an upload that is not stored yet, sent to the worker
 
 logger = logging.getLogger(__name__)
 
@@ -86,7 +87,8 @@ class MergeCosts:
     ) -> PendingUpload:
         """Return `upload`, which is not stored yet, with its measured cost."""
         count = _CANDIDATE_VALUE_COUNT // vectors.shape[1]
-        rows = vectors[np.random.default_rng().permutation(len(vectors))[:count]]
+        indices = np.random.default_rng().permutation(len(vectors))[:count]
+        rows = await asyncio.to_thread(vectors.take, indices, 0)
         (pair_seconds,) = await self._run_sampler(
             archive, workers, "measure_new_upload", rows, len(vectors)
         )

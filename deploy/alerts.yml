@@ -118,6 +118,24 @@ groups:
         annotations:
           summary: "Storage group {{ $labels.group }} cannot lose another node and keep a majority"
 
+      - alert: RefbankEtcdLinkBroken
+        expr: max by (subject) (refbank_problem{kind="peer_link_broken"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The etcd link {{ $labels.subject }} is broken; one failure may cost the quorum"
+
+      # The excluded kinds have alerts of their own.
+      - alert: RefbankProblem
+        expr: >-
+          max by (kind, subject) (refbank_problem{
+          kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
+          kind!~"disk_not_writable|peer_link_broken|uploads_held"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }} has the problem {{ $labels.kind }}; see refbank status"
+
       - alert: RefbankScoringRedundancyLost
         expr: >-
           max by (part_type) (refbank_live_replicas) < 2

@@ -21,7 +21,7 @@ from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
-from refbank.server.api import contributions, scores, stations, versions
+from refbank.server.api import administration, contributions, scores, stations, versions
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
@@ -168,11 +168,15 @@ OPERATIONS = {
         "Create a part type, or return it if it exists with the same parameters.",
         messages.PartType,
         messages.PartTypeRequest,
+        administration.RestoreQuery,
     ),
     "configure_part_type": Operation(
-        "Replace a part type's settings.", messages.PartType, messages.PartTypeSettings
+        "Replace a part type's settings.",
+        messages.PartType,
+        messages.PartTypeSettings,
+        administration.RestoreQuery,
     ),
-    "get_status": Operation("Read the state of nodes and part types.", messages.ClusterStatus),
+    "get_status": Operation("Read the problems, nodes and part types.", messages.ClusterStatus),
     "get_metrics": Operation(
         "Read this node's metrics.", Content("Prometheus text.", "text/plain")
     ),
@@ -182,7 +186,9 @@ OPERATIONS = {
     ),
     "revoke_credential": Operation("Revoke a credential.", messages.Credential),
     "add_member": Operation("Add a node.", list[messages.Member], messages.Member),
-    "remove_member": Operation("Remove a node.", list[messages.Member]),
+    "remove_member": Operation(
+        "Remove a node.", list[messages.Member], query=administration.RemovalQuery
+    ),
     "begin_restore": Operation("Begin a restore; return the lowest new version number.", int),
     "restore_credential": Operation(
         "Record a credential from a backup.", messages.Credential, messages.Credential

@@ -51,6 +51,7 @@ async def test_an_isolated_member_keeps_its_directory(create_cluster, monkeypatc
             patch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3600.0)
             await cluster.start(*cluster.nodes)
         await cluster.kill(isolated)
+        processes = [node.find_etcd() for node in others]
         pairs += [pair for other in others for pair in ((isolated, other), (other, isolated))]
         await isolated.start()
         await cluster.wait_until(
@@ -60,7 +61,9 @@ async def test_an_isolated_member_keeps_its_directory(create_cluster, monkeypatc
             )
         )
         assert isolated.repair_count == 0
-        assert {"node-1->node-0", "node-2->node-0"} <= list_broken_links(cluster)
+        assert [node.find_etcd() for node in others] == processes  # They survive being refused.
+        expected = {"node-1->node-0", "node-2->node-0"}
+        await cluster.wait_until(lambda: expected <= list_broken_links(cluster))
         monkeypatch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 3600.0)
         pairs.clear()
         await cluster.wait_until_admitted(isolated)

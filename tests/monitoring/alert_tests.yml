@@ -109,3 +109,20 @@ tests:
           - {labels: '{alertname="RefbankRadiusJump", part_type="jump"}', value: 1}
           - {labels: '{alertname="RefbankStationDominatesBank", part_type="two", station="new"}', value: 1}
           - {labels: '{alertname="RefbankStationDominatesBank", part_type="many", station="rising"}', value: 1}
+
+  - name: a lasting problem fires one alert
+    interval: 1m
+    input_series:
+      - {series: 'refbank_problem{kind="peer_link_broken", subject="a->b", instance="a"}', values: 1x10}
+      - {series: 'refbank_problem{kind="peer_link_broken", subject="a->b", instance="b"}', values: 1x10}
+      - {series: 'refbank_problem{kind="peer_link_broken", subject="a->restarted"}', values: _x9 1x1}
+      - {series: 'refbank_problem{kind="etcd_failing", subject="b"}', values: 1x10}
+      - {series: 'refbank_problem{kind="quorum_without_redundancy", subject="voters"}', values: _x8 1x2}
+      - {series: 'refbank_problem{kind="node_down", subject="c"}', values: 1x10}
+      - {series: 'refbank_problem{kind="uploads_held", subject="door"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RefbankEtcdLinkBroken", subject="a->b"}', value: 1}
+          - {labels: '{alertname="RefbankProblem", subject="b"}', value: 1}

@@ -28,7 +28,7 @@ def create_status(*, down=(), catching_up=(), full=(), has_quorum=True):
     [
         ({}, []),
         ({"down": ["b0"]}, ["group_without_redundancy b", "node_down b0"]),
-        ({"catching_up": ["b0"]}, ["group_without_redundancy b"]),
+        ({"catching_up": ["b0"]}, ["group_without_redundancy b", "node_catching_up b0"]),
         (
             {"down": ["b0"], "full": ["b1"]},
             ["group_without_majority b", "node_down b0", "disk_not_writable b1"],

@@ -51,6 +51,9 @@ def _list_node_problems(status: ClusterStatus) -> Iterator[Problem]:
         elif not node.can_write:
             message = "writes to its data disk fail or stall; free space or replace the disk"
             yield Problem("disk_not_writable", node_id, message)
+        elif not node.admitted:
+            message = "it counts toward no majority yet; its log says what it waits for"
+            yield Problem("node_catching_up", node_id, message)
 
 
 def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:

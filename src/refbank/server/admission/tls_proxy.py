@@ -22,7 +22,8 @@ from pathlib import Path
 IsAllowed = Callable[[bytes], Awaitable[bool]]  # takes a DER certificate
 
 _REFUSAL_BODY = b"the client certificate belongs to no storage node of this cluster"
-_REFUSAL = b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (
+# etcd would take status 403 or 410 for its own removal from the cluster, and exit.
+_REFUSAL = b"HTTP/1.1 401 Unauthorized\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (
     len(_REFUSAL_BODY),
     _REFUSAL_BODY,
 )

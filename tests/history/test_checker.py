@@ -26,6 +26,7 @@ class ModelCluster:
     def __init__(self):
         self.events, self.entries, self.blocks, self.banks = [], [], [], {}
         self.rng, self.now = np.random.default_rng(0), 0.0
+        self.head, self.next_version = 0, 1
 
     def record_event(self, event_type, **fields):
         self.now += 1
@@ -69,7 +70,7 @@ class ModelCluster:
         self.read_head()
 
     def read_head(self):
-        version = len(self.banks)
+        version = self.head
         return self.record_event(
             events.ManifestRead,
             started_at=self.now + 0.5,
@@ -92,13 +93,14 @@ class ModelCluster:
             remaining = np.flatnonzero(distances)
             chosen.append(remaining[select_index(distances[remaining])])
         chosen.sort()
-        version = len(self.banks) + 1
+        previous, version = self.head, self.next_version
+        self.head, self.next_version = version, version + 1
         self.banks[version] = input_ids[chosen], inputs[chosen]
         manifest = Manifest(
             format_version=1,
             version=version,
             digest=f"d{version}",
-            previous_digest=f"d{version - 1}" if version > 1 else None,
+            previous_digest=f"d{previous}" if previous else None,
             dimension=DIMENSION,
             capacity=CAPACITY,
             row_count=CAPACITY,
@@ -124,7 +126,7 @@ class ModelCluster:
         )
 
     def score_patches(self, version=None, row_slice=slice(None), **fields):
-        version = version or len(self.banks)
+        version = version or self.head
         vector_ids, rows = (array[row_slice] for array in self.banks[version])
         patches = np.concatenate(self.blocks[:2])
         matrix = compute_distance_matrix(patches, rows)
@@ -138,6 +140,17 @@ class ModelCluster:
             distances=pack_array(matrix.min(axis=1).astype(np.float32)),
             vector_ids=pack_array(vector_ids[matrix.argmin(axis=1)]),
             **fields,
+            **PART_TYPE,
+        )
+
+    def restore_backup(self, version, entry_count, first_version=100, version_before_backup=None):
+        self.head, self.next_version = version, first_version
+        del self.entries[entry_count:]
+        self.record_event(
+            events.Restore,
+            version_before_backup=version_before_backup or version,
+            backup_version=version,
+            first_version=first_version,
             **PART_TYPE,
         )
 
@@ -379,3 +392,44 @@ def test_reference_is_exact_far_from_the_origin():
     expected = compute_distance_matrix(rows[:100], rows[50:]).min(axis=1)
     actual = reference.compute_nearest_distances(rows[:100], rows[50:])
     np.testing.assert_allclose(actual, expected, rtol=1e-12)
+
+
+class TestRestore:
+    def test_only_what_the_backups_lack_may_be_lost(self, cluster):
+        for backup_version, first_version in ((2, 100), (100, 200), (2, 300)):
+            cluster.restore_backup(backup_version, 4, first_version)
+            cluster.publish_version()
+            cluster.submit_contribution()
+            cluster.publish_version()
+            cluster.score_patches()
+        assert check_history(cluster.events).violations == []
+
+    def test_contribution_of_the_backup_is_dropped(self, cluster):
+        cluster.restore_backup(2, 3)
+        cluster.publish_version()
+        cluster.assert_caught("P1", "replaced the entry")
+
+    def test_backup_is_older_than_the_head_at_its_start(self, cluster):
+        cluster.restore_backup(2, 4, version_before_backup=3)
+        cluster.publish_version()
+        cluster.assert_caught("P1", "before the backup started")
+
+    def test_lost_version_number_is_reissued(self, cluster):
+        cluster.restore_backup(2, 4, first_version=3)
+        cluster.publish_version()
+        cluster.assert_caught("P2", "reissued the earlier version=3")
+
+    def test_lost_version_answers_afterwards(self, cluster):
+        cluster.restore_backup(2, 4)
+        cluster.publish_version()
+        cluster.score_patches(version=3)
+        descriptions = [
+            violation.description for violation in check_history(cluster.events).violations
+        ]
+        assert any("lost version=3, which answered afterwards" in text for text in descriptions)
+
+    def test_floor_outlasts_the_restore(self, cluster):
+        cluster.restore_backup(2, 4)
+        cluster.score_patches(version=2)
+        cluster.publish_version()
+        cluster.assert_caught("P2", "after version=3")

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import time
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -20,6 +20,7 @@ from refbank.testing.faults.part_types import (
 from refbank.testing.faults.review_load import approve_healthy_uploads
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient, events
+from refbank.testing.history.model import list_versions
 
 # Far below the 900 s of P5, since the workload's merges take about a second.
 LIVENESS_TIMEOUT_SECONDS = 180.0
@@ -107,7 +108,10 @@ def _settle_station(client: RecordingClient, history: HistoryWriter, plant: Plan
 
 
 def complete_history(
-    client: RecordingClient, history: HistoryWriter, plants: Iterable[PlantDirectory]
+    client: RecordingClient,
+    history: HistoryWriter,
+    plants: Iterable[PlantDirectory],
+    restores: Sequence[events.Restore] = (),
 ) -> None:
     """Publish what is pending and record every version. The plants must have been stopped."""
     with require_success("P1", "reading the versions"):
@@ -115,5 +119,6 @@ def complete_history(
             _settle_station(client, history, plant)
         for part_type in PART_TYPES:
             approve_healthy_uploads(client, part_type, LIVENESS_TIMEOUT_SECONDS)
-            for version in range(1, publish_probe(client, part_type) + 1):
+            own_restores = [r for r in restores if r.part_type == part_type.name]
+            for version in list_versions(publish_probe(client, part_type), own_restores):
                 client.record_snapshot(part_type.name, version)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from refbank.testing.faults import (
     combined_faults,
     disk_faults,
+    identity_faults,
     membership_faults,
     network_faults,
     process_faults,
@@ -39,6 +40,8 @@ _PORTABLE_FAULTS: list[Fault] = [
     disk_faults.form_stale_majority,
     disk_faults.corrupt_stopped_disks,
     disk_faults.corrupt_running_disks,
+    identity_faults.insert_foreign_disk,
+    identity_faults.restore_with_surviving_nodes,
     station_faults.kill_station,
     station_faults.empty_station_disk,
     station_faults.restore_station_disk,

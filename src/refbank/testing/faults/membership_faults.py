@@ -155,7 +155,7 @@ def _assign_part_types(testbed: FaultTestbed, sites: tuple[str, ...]) -> None:
 
 
 @contextlib.contextmanager
-def _add_plant_nodes(testbed: FaultTestbed) -> Iterator[tuple[str, list[int]]]:
+def add_plant_nodes(testbed: FaultTestbed) -> Iterator[tuple[str, list[int]]]:
     """Give one plant scoring nodes of its own; yield its site and their indices."""
     site = testbed.rng.choice(testbed.plants).directory.name
     indices = [_add_node(testbed, is_voting=False, site=site) for _ in range(SPREAD.shard_count)]
@@ -171,7 +171,7 @@ def _add_plant_nodes(testbed: FaultTestbed) -> Iterator[tuple[str, list[int]]]:
 
 def cut_off_plant(testbed: FaultTestbed) -> None:
     """A plant with its own scoring nodes keeps inspecting without its WAN link, and restarts."""
-    with _add_plant_nodes(testbed) as (site, indices), open_network(testbed) as network:
+    with add_plant_nodes(testbed) as (site, indices), open_network(testbed) as network:
         separate_hosts(network, [site, *list_hosts(indices)], list_hosts(testbed.voters))
         testbed.expect_publishing()
         testbed.kill_nodes(indices)
@@ -182,7 +182,7 @@ def cut_off_plant(testbed: FaultTestbed) -> None:
 def fill_plant_disks(testbed: FaultTestbed) -> None:
     """A plant's scoring nodes answer, but stay below the floors that its stations' syncs raise."""
     with (
-        _add_plant_nodes(testbed) as (_, indices),
+        add_plant_nodes(testbed) as (_, indices),
         keep_disks_full([testbed.get_disk(index) for index in indices]),
     ):
         for _ in range(3):

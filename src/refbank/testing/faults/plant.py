@@ -60,6 +60,7 @@ def run_plant(config: ClientConfig, directory: Path, history_directory: Path, se
         create_recording_client(history, config),
         node_clients,
         plant.report_progress,
+        plant.read_first_version(),
     )
     stations = StationLoad(plant, history, lambda: create_recording_client(history, config))
     steps: list[tuple[Step, float]] = [

@@ -76,7 +76,7 @@ def run_faults(directory: Path, options: RunOptions, fault_names: Sequence[str])
             _inject_faults(testbed, options, fault_names)
             testbed.kill_plants()
             plants = [plant.directory for plant in testbed.plants]
-            audit.complete_history(testbed.client, testbed.history, plants)
+            audit.complete_history(testbed.client, testbed.history, plants, testbed.restores)
             expect_repaired_disks(testbed)
         except audit.PromiseError as error:
             logger.error("%s", error)

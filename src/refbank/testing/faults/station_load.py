@@ -51,6 +51,13 @@ class PlantDirectory:
         """Return the monotonic time at which the last successful score started."""
         return self._read_number(self.path / f"scored-{part_type}")
 
+    def write_first_version(self, version: int) -> None:
+        self._write_number(self.path / "first-version", version)
+
+    def read_first_version(self) -> int:
+        """Return the version from which all numbers exist; a restore skips some."""
+        return max(1, int(self._read_number(self.path / "first-version")))
+
     def shift_clock(self, seconds: float) -> None:
         self._write_number(self._clock_path, self._read_number(self._clock_path) + seconds)
 

@@ -38,10 +38,11 @@ class SummaryLoad:
         client: RecordingClient,
         node_clients: Sequence[RecordingClient],
         report_progress: Callable[[str, float], None],
+        first_version: int = 1,
     ) -> None:
         """`client` knows all nodes; each of `node_clients` knows one."""
         self._station_id, self._client, self._node_clients = station_id, client, node_clients
-        self._report_progress = report_progress
+        self._report_progress, self._first_version = report_progress, first_version
         self._sequences = itertools.count(1)
         self._acknowledged: list[tuple[Upload, Receipt]] = []
         self._pool = ThreadPoolExecutor(_BURST_SIZE)
@@ -158,6 +159,6 @@ class SummaryLoad:
         part_type = PART_TYPES[rng.integers(len(PART_TYPES))]
         floor, version = self._client.get_floor(part_type.name), None
         if floor is not None and rng.random() < 0.25:
-            version = max(1, floor[0] - int(rng.choice([0, 1, 2, 20])))
+            version = max(self._first_version, floor[0] - int(rng.choice([0, 1, 2, 20])))
         patches = self._create_patches(rng, part_type)
         client.score_patches(part_type.name, patches, version=version, timeout_seconds=2.0)

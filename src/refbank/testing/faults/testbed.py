@@ -29,7 +29,7 @@ from refbank.testing.faults.plant import create_recording_client
 from refbank.testing.faults.sandbox import Disk, Network, can_mount_disks
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient
-from refbank.testing.history.events import QuorumChange
+from refbank.testing.history.events import QuorumChange, Restore
 from refbank.testing.local_cluster import LocalCluster
 
 PLANT_COUNT = 2
@@ -101,6 +101,7 @@ class FaultTestbed:
         self._options = options
         self.history_directory = directory / "history"
         self.history = HistoryWriter(self.history_directory, "testbed")
+        self.restores: list[Restore] = []
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir()
         self._environment = _SINGLE_THREAD_ENVIRONMENT | {
@@ -163,11 +164,11 @@ class FaultTestbed:
 
     # Clients
 
-    def create_client(self, indices: Iterable[int]) -> RecordingClient:
+    def create_client(self, indices: Iterable[int], site: str | None = None) -> RecordingClient:
         config = read_config_file(self.cluster.client_config_path, ClientConfig)
         endpoints = tuple(self.cluster.endpoints[index] for index in indices)
         return create_recording_client(
-            self.history, msgspec.structs.replace(config, endpoints=endpoints)
+            self.history, msgspec.structs.replace(config, endpoints=endpoints, site=site)
         )
 
     def connect_client(self) -> None:

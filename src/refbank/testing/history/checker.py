@@ -6,7 +6,13 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
-from refbank.testing.history import geometry_checks, ledger_checks, review_checks, version_checks
+from refbank.testing.history import (
+    geometry_checks,
+    ledger_checks,
+    restore_checks,
+    review_checks,
+    version_checks,
+)
 from refbank.testing.history.events import (
     Coverage,
     Event,
@@ -26,7 +32,7 @@ _MAX_GREEDY_OPERATION_COUNT = 4 * 10**9  # multiply-adds of one greedy selection
 
 @dataclass
 class Report:
-    """The violations, and how much evidence the history held."""
+    """The violations, and how much evidence the history held. What a restore keeps counts again."""
 
     violations: list[Violation] = field(default_factory=list)
     fault_counts: dict[str, int] = field(default_factory=dict)
@@ -43,8 +49,8 @@ def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation
     for score in history.list_events(Score):
         scores_by_version[score.version].append(score)
     coverages, neighbors = history.list_events(Coverage), None
-    greedy_stride = max(1, history.last_version // _GREEDY_SAMPLE_COUNT)
-    for version, snapshot in sorted(history.snapshots.items()):
+    greedy_stride = max(1, len(history.snapshots) // _GREEDY_SAMPLE_COUNT)
+    for index, (version, snapshot) in enumerate(sorted(history.snapshots.items()), 1):
         try:
             bank = history.build_bank(snapshot)
         except InconsistentSnapshotError as error:
@@ -53,7 +59,7 @@ def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation
         report.version_count += 1
         manifest, neighbors = snapshot.manifest, find_neighbors(bank, neighbors)
         yield from geometry_checks.check_certificate(manifest, neighbors)
-        is_sampled = (history.last_version - version) % greedy_stride == 0
+        is_sampled = (len(history.snapshots) - index) % greedy_stride == 0
         if is_sampled and bank.inputs.size * manifest.capacity <= _MAX_GREEDY_OPERATION_COUNT:
             ratio = geometry_checks.measure_greedy_ratio(manifest, neighbors)
             report.max_greedy_ratio = max(report.max_greedy_ratio, ratio)
@@ -66,7 +72,7 @@ def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation
                 yield from geometry_checks.check_coverage(coverage, manifest, bank)
 
 
-def _check_part_type(
+def _check_period(
     history: PartTypeHistory,
     quorum_changes: Sequence[QuorumChange],
     publication_limit_seconds: float,
@@ -79,7 +85,6 @@ def _check_part_type(
     for state, count in review_checks.count_reviews(history).items():
         report.review_counts[state] = report.review_counts.get(state, 0) + count
     yield from version_checks.check_immutability(history)
-    yield from version_checks.check_monotonicity(history)
     yield from _check_banks(history, report)
     for name, delay in ledger_checks.measure_publication_delays(history, quorum_changes).items():
         report.acknowledged_write_count += 1
@@ -110,11 +115,15 @@ def check_history(
             events_by_part_type[event.part_type].append(event)
     for part_type, part_type_events in events_by_part_type.items():
         history = PartTypeHistory(part_type_events)
+        violations = [
+            *version_checks.check_monotonicity(history),
+            *restore_checks.check_restores(history),
+        ]
+        for period in restore_checks.split_periods(part_type_events):
+            violations += _check_period(period, quorum_changes, publication_limit_seconds, report)
         report.violations += [
             Violation(violation.promise, f"part_type={part_type}: {violation.description}")
-            for violation in _check_part_type(
-                history, quorum_changes, publication_limit_seconds, report
-            )
+            for violation in violations
         ]
     if report.score_count == 0:
         report.violations.append(Violation("history", "the history has no score to check"))

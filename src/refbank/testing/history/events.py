@@ -169,6 +169,15 @@ class Coverage(_Event, frozen=True, kw_only=True):
     patches: bytes
 
 
+class Restore(_Event, frozen=True, kw_only=True):
+    """A new cluster has restored a backup. No client had a call in flight since the loss."""
+
+    part_type: str
+    version_before_backup: int  # a head that was read before the backup started
+    backup_version: int
+    first_version: int  # the one that follows `backup_version`
+
+
 class QuorumChange(_Event, frozen=True, kw_only=True):
     """The test has taken the majority away or given it back. A history starts with a majority."""
 
@@ -202,6 +211,7 @@ PartTypeEvent = (
     | ManifestRead
     | Snapshot
     | Coverage
+    | Restore
 )
 Event = PartTypeEvent | QuorumChange | Failure | Fault
 

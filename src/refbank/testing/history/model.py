@@ -14,6 +14,7 @@ import numpy as np
 from refbank.testing.history.events import (
     ManifestRead,
     PartTypeEvent,
+    Restore,
     Snapshot,
     Submission,
     compute_rows_digest,
@@ -61,6 +62,16 @@ class Timeline:
 
     def get_version_before(self, moment: float) -> int:
         return self._versions[bisect.bisect_left(self._times, moment)]
+
+
+def list_versions(head_version: int, restores: Iterable[Restore]) -> list[int]:
+    """Return the versions up to the head. A restore skips the numbers after its backup's."""
+    versions: list[int] = []
+    start = 1
+    for restore in restores:
+        versions += range(start, min(restore.backup_version, head_version) + 1)
+        start = restore.first_version
+    return [*versions, *range(start, head_version + 1)]
 
 
 class PartTypeHistory:

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator
 
-from refbank.testing.history.events import ManifestRead, Publication, Score, Snapshot
-from refbank.testing.history.model import PartTypeHistory, Timeline, Violation
+from refbank.testing.history.events import ManifestRead, Publication, Restore, Score, Snapshot
+from refbank.testing.history.model import PartTypeHistory, Timeline, Violation, list_versions
 
 
 def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
@@ -18,10 +18,13 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
     ]
     for event in events:
         digests[event.version].add(event.digest)
+    restores = history.list_events(Restore)
+    previous_versions = {restore.first_version: restore.backup_version for restore in restores}
     for snapshot in history.list_events(Snapshot):
         manifest = snapshot.manifest
         digests[manifest.version].add(manifest.digest)
-        digests[manifest.version - 1].add(manifest.previous_digest)
+        previous_version = previous_versions.get(manifest.version, manifest.version - 1)
+        digests[previous_version].add(manifest.previous_digest)
         last = history.snapshots[manifest.version]
         for field in ("manifest", "contributions", "vector_ids", "vectors_digest"):
             if getattr(snapshot, field) != getattr(last, field):
@@ -35,7 +38,8 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
     for version, observed in digests.items():
         if len(observed - {None}) > 1:
             yield Violation("P2", f"version={version} has the digests {observed - {None}}")
-    if missing := set(range(1, max(digests, default=0) + 1)) - history.snapshots.keys():
+    versions = {*list_versions(max(digests, default=0), restores), *digests} - {0}
+    if missing := versions - history.snapshots.keys():
         yield Violation("history", f"{len(missing)} versions from {min(missing)} have no snapshot")
 
 

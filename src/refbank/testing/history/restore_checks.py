@@ -1,0 +1,85 @@
+"""Splits a history at its restores, and checks what must hold across them.
+
+A restore may lose the versions and writes that its backup lacks, and nothing else. Each period
+between two restores must therefore keep every promise, starting from the backup's versions.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from refbank.testing.history.events import (
+    Acknowledgement,
+    ManifestRead,
+    PartTypeEvent,
+    Restore,
+    RetractionCall,
+    Score,
+    Snapshot,
+    Submission,
+)
+from refbank.testing.history.model import PartTypeHistory, Violation
+
+
+def _list_surviving_events(events: Sequence[PartTypeEvent], version: int) -> list[PartTypeEvent]:
+    """Return the events that still bind a cluster that restored `version`."""
+    snapshots = [e for e in events if isinstance(e, Snapshot) and e.manifest.version <= version]
+    listed_ids = {listed.contribution_id for s in snapshots for listed in s.contributions}
+
+    def is_surviving(event: PartTypeEvent) -> bool:
+        match event:
+            case Snapshot():
+                return event.manifest.version <= version
+            case Acknowledgement():
+                return event.receipt.contribution_id in listed_ids
+            case RetractionCall():  # A station may repeat a lost one.
+                return not event.is_acknowledged
+            case Restore():
+                return event.first_version <= version
+        return isinstance(event, Submission)
+
+    return [event for event in events if is_surviving(event)]
+
+
+def split_periods(events: Sequence[PartTypeEvent]) -> list[PartTypeHistory]:
+    """Return one history for each cluster that held the part type, oldest first."""
+    periods: list[list[PartTypeEvent]] = [[]]
+    for event in events:
+        if isinstance(event, Restore):
+            periods.append(_list_surviving_events(periods[-1], event.backup_version))
+        periods[-1].append(event)
+    return [PartTypeHistory(period) for period in periods]
+
+
+def check_restores(history: PartTypeHistory) -> Iterator[Violation]:
+    """`history` is the whole one. No number is reused, and no lost version is served again."""
+    events: list[Score | ManifestRead] = [
+        *history.list_events(Score),
+        *history.list_events(ManifestRead),
+    ]
+    observations = [(e.recorded_at, e.version, e.digest) for e in events] + [
+        (s.recorded_at, s.manifest.version, s.manifest.digest)
+        for s in history.list_events(Snapshot)
+    ]
+    for restore in history.list_events(Restore):
+        prefix = f"the restore at {restore.recorded_at:.3f}"
+        if restore.backup_version < restore.version_before_backup:
+            yield Violation(
+                "P1",
+                f"{prefix} kept version={restore.backup_version}, but the head was "
+                f"version={restore.version_before_backup} before the backup started",
+            )
+        digests: defaultdict[int, set[str | None]] = defaultdict(set)
+        for recorded_at, version, digest in observations:
+            digests[version].add(digest)
+            if recorded_at < restore.recorded_at and version >= restore.first_version:
+                yield Violation("P2", f"{prefix} reissued the earlier version={version}")
+        if len(kept := digests[restore.backup_version] - {None}) > 1:
+            yield Violation("P2", f"{prefix} changed the backup's version: {kept}")
+        for event in events:
+            is_lost = restore.backup_version < event.version < restore.first_version
+            if is_lost and event.started_at > restore.recorded_at:
+                yield Violation(
+                    "P2", f"{prefix} lost version={event.version}, which answered afterwards"
+                )

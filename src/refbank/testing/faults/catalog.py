@@ -12,6 +12,7 @@ from refbank.testing.faults import (
     membership_faults,
     network_faults,
     process_faults,
+    retraction_faults,
     review_faults,
     station_faults,
 )
@@ -47,6 +48,7 @@ _PORTABLE_FAULTS: list[Fault] = [
     station_faults.restore_station_disk,
     station_faults.return_with_backlog,
     station_faults.jump_station_clock,
+    retraction_faults.retract_during_sync,
     membership_faults.replace_dead_node,
     membership_faults.add_and_remove_voter,
     membership_faults.add_and_lose_scoring_node,

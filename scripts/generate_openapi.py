@@ -19,6 +19,7 @@ from refbank.protocol import ledger, messages, reviews
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.api import administration, contributions, scores, stations, versions
@@ -189,6 +190,13 @@ OPERATIONS = {
     "remove_member": Operation(
         "Remove a node.", list[messages.Member], query=administration.RemovalQuery
     ),
+    "list_orphans": Operation(
+        "List acknowledged data that nodes keep, but that the ledger has lost.", list[Orphan]
+    ),
+    "restore_orphans": Operation(
+        "Put orphans back into the ledger, with their receipts.", list[Orphan], OrphanRequest
+    ),
+    "discard_orphans": Operation("Delete orphans for good.", list[Orphan], OrphanRequest),
     "begin_restore": Operation("Begin a restore; return the lowest new version number.", int),
     "restore_credential": Operation(
         "Record a credential from a backup.", messages.Credential, messages.Credential

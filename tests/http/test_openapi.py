@@ -121,6 +121,8 @@ def test_every_operation_answers_as_described(
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)
     call("get_status")
+    for operation_id in ("restore_orphans", "discard_orphans"):
+        assert call(operation_id, {"contribution_ids": ["none"]}, **door) == []
 
     issued = call("create_credential", {"role": "reader", "subject": "engineer"})
     call("revoke_credential", credential_id=issued["credential"]["credential_id"])

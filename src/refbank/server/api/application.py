@@ -30,6 +30,7 @@ from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
+from refbank.server.api.orphans import OrphanApi
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     RESERVATION_KEY,
@@ -180,6 +181,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         VersionApi,
         AdministrationApi,
         RestoreApi,
+        OrphanApi,
         MonitoringApi,
         InternalApi,
     )

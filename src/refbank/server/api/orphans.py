@@ -1,0 +1,65 @@
+"""The endpoints for orphans, and the one through which a recovery collects entry copies."""
+
+from __future__ import annotations
+
+import asyncio
+
+from aiohttp import web
+
+from refbank.protocol.limits import validate_name
+from refbank.protocol.orphans import OrphanRequest
+from refbank.server.api.requests import create_json_response, read_message
+from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.ledger.entry_copies import ENTRY_COPIES_PATH, read_all_copies
+from refbank.server.ledger.ingest import Ingest
+from refbank.server.ledger.orphans import ORPHANS_PATH
+from refbank.server.ledger.receipt_signatures import ReceiptSigner
+from refbank.server.node import Node
+
+
+def _get_part_type(request: web.Request) -> str:
+    return validate_name(request.match_info["part_type"], "part_type")
+
+
+class OrphanApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._orphans = node, node.orphans
+
+    def list_endpoints(self) -> list[Endpoint]:
+        path = PART_TYPE + "/orphans"
+        return [
+            Endpoint("GET", "/v1/orphans", self.list_orphans, READERS, "storage"),
+            Endpoint("POST", path + "/restore", self.restore_orphans, ADMINISTRATORS, "group"),
+            # The part type itself may have been lost.
+            Endpoint("POST", path + "/discard", self.discard_orphans, ADMINISTRATORS, "storage"),
+            Endpoint("GET", ORPHANS_PATH, self.find_own_orphans, NODES),
+            Endpoint(
+                "POST", ORPHANS_PATH + "/{part_type}/discard", self.discard_own_orphans, NODES
+            ),
+            Endpoint("GET", ENTRY_COPIES_PATH, self.list_entry_copies, NODES),
+        ]
+
+    async def list_orphans(self, _: web.Request) -> web.Response:
+        return create_json_response(await self._orphans.list_orphans())
+
+    async def restore_orphans(self, request: web.Request) -> web.Response:
+        node, message = self._node, await read_message(request, OrphanRequest)
+        archive = await node.archives.open_archive(_get_part_type(request))
+        ingest = Ingest(archive, node.coordinator, node.backlog, ReceiptSigner(node.cluster_secret))
+        return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
+
+    async def discard_orphans(self, request: web.Request) -> web.Response:
+        name, message = _get_part_type(request), await read_message(request, OrphanRequest)
+        return create_json_response(await self._orphans.discard_orphans(name, message))
+
+    async def find_own_orphans(self, _: web.Request) -> web.Response:
+        return create_json_response(await self._orphans.find_own_orphans())
+
+    async def discard_own_orphans(self, request: web.Request) -> web.Response:
+        name, message = _get_part_type(request), await read_message(request, OrphanRequest)
+        await self._orphans.discard_own_orphans(name, set(message.contribution_ids))
+        return web.Response()
+
+    async def list_entry_copies(self, _: web.Request) -> web.Response:
+        reading = asyncio.to_thread(read_all_copies, self._node.config.data_directory)
+        return create_json_response(await self._node.disk.watch_request(reading))

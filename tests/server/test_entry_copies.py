@@ -1,0 +1,89 @@
+"""The rules by which a node keeps, deletes and combines copies of ledger entries."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from refbank.banks.history import create_table
+from refbank.deployment.recovered_tails import RecoveredTails, order_entries
+from refbank.errors import UnavailableError
+from refbank.protocol.ledger import Contribution, LedgerEntry, Receipt, Retraction
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.entry_copies import EntryCopies, exclude_pending, exclude_published
+from refbank.server.ledger.tail import Tail
+from refbank.storage.sqlite_store import SqliteStore
+
+
+def create_contribution(name, sequence=1, acknowledged_at=0.0):
+    receipt = Receipt(
+        contribution_id=name,
+        part_type="a",
+        station_id="s",
+        sequence=sequence,
+        digest="1" * 64,
+        row_count=1,
+        acknowledged_at=acknowledged_at,
+    )
+    return Contribution(receipt=receipt, blob="2" * 64, residual_radius=0.5)
+
+
+def create_retraction(name):
+    return Retraction(contribution_id=name, retracted_by="admin", reason="r", retracted_at=0.0)
+
+
+def test_entry_counts_as_published_only_from_its_own_version_on():
+    contribution, retraction = create_contribution("c"), create_retraction("c")
+    entries = [contribution, retraction, create_contribution("other")]
+    table = create_table([LedgerEntry(contribution=contribution, first_vector_id=0)], 2)
+    assert exclude_published(entries, table, 1) == entries
+    assert exclude_published(entries, table, 9) == entries[1:]
+    table["retracted_version"] = 4
+    assert exclude_published(entries, table, 3) == entries[1:]
+    assert exclude_published(entries, table, 4) == entries[2:]
+    assert exclude_pending(entries, Tail((contribution,))) == entries[1:]
+
+
+def test_corrupt_copy_is_ignored_until_it_is_written_again(tmp_path):
+    copies, entries = EntryCopies(tmp_path), [create_contribution("c"), create_retraction("c")]
+    copies.write_entries(entries)
+    path = copies.directory / "c.contribution"
+    path.write_bytes(path.read_bytes().replace(b"0.5", b"0.1"))
+    assert copies.list_entries() == entries[1:]
+    copies.write_entries(entries)
+    assert copies.list_entries() == entries
+
+
+def test_recovered_tail_lists_each_entry_once_and_keeps_two_that_share_a_sequence():
+    old, early, late = (create_contribution(n, 1, t) for n, t in (("o", 9), ("e", 1), ("l", 2)))
+    retraction = create_retraction("l")
+    entries = order_entries([old], [retraction, late, old, early, late])
+    assert entries == [old, early, late, retraction]
+    values = RecoveredTails({"a": entries}).encode_values()
+    assert values.pop(keys.format_sequence_key("a", "s", 1)) == msgspec.json.encode(old)
+    assert list(values.values()) == list(map(msgspec.json.encode, entries))
+
+
+def test_store_that_lacks_a_known_catalog_change_takes_no_other(tmp_path):
+    async def run():
+        catalog, peers = (
+            Catalog(tmp_path / "catalog", ()),
+            SimpleNamespace(get_state=lambda _: None),
+        )
+        current, old = (SqliteStore(tmp_path / name) for name in ("current", "old"))
+        writer, refuser = (
+            Coordinator(catalog, peers, store, store_has_quorum=True) for store in (current, old)
+        )
+        await writer.write_catalog({}, {keys.REVOCATIONS + "first": b"true"})
+        for _ in range(3):  # Other writes raise the old store's revision beyond the catalog's.
+            await old.transact(puts={keys.PROBES + "node": b""})
+        with pytest.raises(UnavailableError, match="cluster recover"):
+            await refuser.write_catalog({}, {keys.REVOCATIONS + "second": b"true"})
+        assert not (await old.transact(reads=[keys.CATALOG])).records
+        assert [problem.kind for problem in refuser.list_problems()] == ["metadata_outdated"]
+        await asyncio.gather(current.close(), old.close())
+
+    asyncio.run(run())

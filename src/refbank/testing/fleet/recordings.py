@@ -43,6 +43,7 @@ class UploadRecord(msgspec.Struct, frozen=True, kw_only=True):
     scheduled_seconds: float
     acknowledgement_seconds: float | None
     freshness_seconds: float | None
+    was_held: bool = False  # by screening; the simulator approves it at once
 
 
 class UsageSample(msgspec.Struct, frozen=True, kw_only=True):

@@ -46,6 +46,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     peak_resident_bytes: int
     upload_count: int
     failed_upload_count: int
+    held_upload_count: int
     acknowledgement_seconds: Percentiles
     freshness_seconds: Percentiles
     scored_version_count: int
@@ -137,6 +138,7 @@ def create_report(recording: Recording) -> Report:
         ),
         upload_count=len(uploads),
         failed_upload_count=sum(upload.freshness_seconds is None for upload in uploads),
+        held_upload_count=sum(upload.was_held for upload in uploads),
         acknowledgement_seconds=compute_percentiles(
             _replace_failures([upload.acknowledgement_seconds for upload in uploads])
         ),
@@ -170,7 +172,7 @@ def summarize_report(report: Report) -> dict[str, str]:
         f"{report.parts_per_core_second:.1f} parts per core-second",
         "server memory": f"{report.peak_resident_bytes / 1e9:.2f} GB at the peak",
         "uploads": f"{report.upload_count - report.failed_upload_count} of "
-        f"{report.upload_count} published",
+        f"{report.upload_count} published; {report.held_upload_count} needed an approval",
         "freshness": format_percentiles(report.freshness_seconds, "s"),
         "checks": f"{report.violation_count} violations; {report.checked_patch_count} patches "
         f"compared with brute force; {report.scored_version_count} versions scored",

@@ -15,7 +15,7 @@ import uvloop
 from refbank.client.async_client import AsyncClient
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
-from refbank.errors import RefbankError
+from refbank.errors import HeldForReviewError, RefbankError
 from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.ledger import Receipt
 from refbank.testing.fleet.processes import Run, create_async_client, create_process_pool
@@ -41,15 +41,21 @@ def _submit_fill_contribution(
     part_type_index, station_index = job
     workload = load_workload(scenario, part_type_index)
     vectors = workload.create_fill_contribution(station_index)
+    client, name = _get_process_client(config), scenario.format_part_type(part_type_index)
     started_at = time.time()
-    return started_at, _get_process_client(config).submit_contribution(
-        scenario.format_part_type(part_type_index),
-        vectors,
-        station_id=format_station_id(station_index),
-        sequence=0,
-        extractor_id=workload.extractor_id,
-        timeout_seconds=_FILL_TIMEOUT_SECONDS,
-    )
+    try:
+        return started_at, client.submit_contribution(
+            name,
+            vectors,
+            station_id=format_station_id(station_index),
+            sequence=0,
+            extractor_id=workload.extractor_id,
+            timeout_seconds=_FILL_TIMEOUT_SECONDS,
+        )
+    except HeldForReviewError as error:
+        return started_at, client.approve_contribution(
+            name, error.contribution_id, timeout_seconds=_FILL_TIMEOUT_SECONDS
+        )
 
 
 def fill_part_types(
@@ -129,9 +135,10 @@ class _UploadLoad:
                 upload.station_index, sequence
             ),
         )
+        name, was_held = run.scenario.format_part_type(part_type_index), False
         submit = functools.partial(
             self._client.submit_contribution,
-            run.scenario.format_part_type(part_type_index),
+            name,
             vectors,
             station_id=format_station_id(upload.station_index),
             sequence=sequence,
@@ -142,7 +149,13 @@ class _UploadLoad:
         await run.sleep_until(upload.scheduled_seconds)
         try:
             async with self._slots:
-                receipt = await submit()
+                try:
+                    receipt = await submit()
+                except HeldForReviewError as error:
+                    was_held = True
+                    receipt = await self._client.approve_contribution(
+                        name, error.contribution_id, timeout_seconds=PUBLICATION_TIMEOUT_SECONDS
+                    )
                 acknowledgement_seconds = run.get_seconds() - upload.scheduled_seconds
                 if upload.is_resent and await submit() != receipt:
                     self.recording.violations.append(f"a resend did not return {receipt}")
@@ -157,6 +170,7 @@ class _UploadLoad:
                 scheduled_seconds=upload.scheduled_seconds,
                 acknowledgement_seconds=acknowledgement_seconds,
                 freshness_seconds=freshness_seconds,
+                was_held=was_held,
             )
         )
 

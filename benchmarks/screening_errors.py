@@ -31,6 +31,7 @@ RULES = {
     "default": {},
     "distance only": {"_NORM_FACTOR": 0.0, "_MINOR_SHARE_FACTOR": np.inf},
     "norm only": {"_FAR_FACTOR": 0.0, "_MINOR_SHARE_FACTOR": np.inf},
+    "noise from 1.3": {"_NOISE_FACTOR": 1.3},
     "no noise test": {"_MINOR_SHARE_FACTOR": np.inf},
     "not whitened": {"_SHRINKAGE": 100.0},
     "no margin": {"_MARGIN": 0.0},

@@ -20,8 +20,10 @@ _MIN_SAMPLE_ROW_COUNT = 16
 _CALIBRATION_COUNT = 1024
 _SHRINKAGE = 0.1  # share of the mean variance that is added on every axis
 _QUANTILE = 0.9
+# Multiples of the usual measures. An outlier exceeds both factors of either pair.
 _FAR_FACTOR, _NORM_FACTOR = 1.75, 1.5
-_NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.3, 1.75
+_NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.15, 1.75
+_MODE_FACTOR = 1.6  # the radius of a mode
 _BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
 _MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
 
@@ -161,12 +163,11 @@ class Reference:
         # A rare cluster that the sample lacks is far from its rows, but has a usual norm.
         is_far = measures.distance > margin * _FAR_FACTOR * usual.distance
         is_far &= measures.norm > margin * _NORM_FACTOR * usual.norm
-        radius = _NOISE_FACTOR * usual.distance
-        is_noise = measures.distance > radius
+        is_noise = measures.distance > _NOISE_FACTOR * usual.distance
         is_noise &= measures.minor_share > margin * _MINOR_SHARE_FACTOR * usual.minor_share
         remaining, mode_sizes = rows[is_far | is_noise], []
         while len(remaining):
-            is_covered = _compute_norms(remaining - remaining[0]) <= radius
+            is_covered = _compute_norms(remaining - remaining[0]) <= _MODE_FACTOR * usual.distance
             remaining = remaining[~is_covered]
             mode_sizes.append(np.count_nonzero(is_covered))
         return Outliers(

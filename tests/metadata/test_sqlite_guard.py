@@ -10,6 +10,10 @@ from refbank.storage.sqlite_guard import OutdatedFileError, RevisionMarks
 from refbank.storage.sqlite_store import SqliteStore
 
 
+def open_store(path, node_id, cluster_id="own"):
+    return SqliteStore(path, RevisionMarks(path, node_id, "cluster-id", cluster_id))
+
+
 def copy_database(source_path, target_path):
     with (
         contextlib.closing(sqlite3.connect(source_path)) as source,
@@ -38,7 +42,7 @@ def path(tmp_path):
 
 @pytest.mark.parametrize("is_running", [True, False])
 async def test_node_that_missed_the_last_commit_refuses_the_old_file(path, is_running):
-    lagging, current = SqliteStore(path, "lagging"), SqliteStore(path, "current")
+    lagging, current = open_store(path, "lagging"), open_store(path, "current")
     await lagging.transact(puts={"head": b"1"})
     copy_database(path, path.with_name("backup"))
     await current.transact(puts={"head": b"2"})
@@ -48,23 +52,23 @@ async def test_node_that_missed_the_last_commit_refuses_the_old_file(path, is_ru
     else:
         await lagging.close()
         restore_database(path.with_name("backup"), path)
-        lagging = SqliteStore(path, "lagging")
+        lagging = open_store(path, "lagging")
     await check_refusal(lagging, "has revision=2, but a node has seen revision=3")
 
 
 async def test_deleted_file_serves_running_nodes_and_is_not_created_again(path):
-    running = SqliteStore(path, "running")
+    running = open_store(path, "running")
     await running.transact(puts={"head": b"1"})
     await running.transact()
     path.unlink()
-    await check_refusal(SqliteStore(path, "restarted"), "does not exist")
+    await check_refusal(open_store(path, "restarted"), "does not exist")
     assert not path.exists()
     assert (await running.transact(conditions={"head": b"1"}, puts={"head": b"2"})).succeeded
     await running.close()
 
 
 async def test_current_copy_cannot_fork_from_the_open_file(path):
-    running = SqliteStore(path, "running")
+    running = open_store(path, "running")
     await running.transact(puts={"head": b"1"})
     await running.transact()
     copy_database(path, path.with_name("backup"))
@@ -73,7 +77,7 @@ async def test_current_copy_cannot_fork_from_the_open_file(path):
 
 
 async def test_old_main_file_beside_the_current_log_is_refused(path, tmp_path):
-    store = SqliteStore(path, "node")
+    store = open_store(path, "node")
     # The filler puts `head` and `probe` on different pages.
     await store.transact(puts={"head": b"1", **{f"item/{i}": bytes(500) for i in range(90)}})
     with contextlib.closing(sqlite3.connect(path)) as database:
@@ -86,11 +90,29 @@ async def test_old_main_file_beside_the_current_log_is_refused(path, tmp_path):
     await store.close()
     path.write_bytes(old_content)
     (tmp_path / "metadata.sqlite-wal").write_bytes(log_content)
-    await check_refusal(SqliteStore(path, "node"), "is older than its write-ahead log")
+    await check_refusal(open_store(path, "node"), "is older than its write-ahead log")
+
+
+async def test_files_of_other_clusters_and_the_marks_do_not_affect_each_other(path):
+    own = open_store(path, "node")
+    await own.transact(puts={"cluster-id": b"own"})
+    await own.close()
+    path.rename(path.with_name("backup"))
+    other = open_store(path, "node", "other")  # a new cluster in the same directory
+    for _ in range(3):
+        await other.transact(puts={"cluster-id": b"other"})
+    await other.close()
+    own = open_store(path, "node")
+    assert (await own.transact()).revision == 4
+    await own.close()
+    restore_database(path.with_name("backup"), path)
+    own = open_store(path, "node")
+    assert (await own.transact()).revision == 2
+    await own.close()
 
 
 async def test_writes_of_an_earlier_release_keep_the_file_valid(path):
-    store = SqliteStore(path, "node")
+    store = open_store(path, "node")
     await store.transact(puts={"a": b"1", "b": b"1"})
     with contextlib.closing(sqlite3.connect(path)) as database, database:
         database.execute("UPDATE store SET revision = 3")
@@ -117,7 +139,7 @@ async def test_empty_and_lagging_nodes_form_no_majority_on_an_old_file(
         restore_database(tmp_path / "backup", path)
         empty.wipe_disk()
         if deletes_marks:
-            shutil.rmtree(RevisionMarks(path).directory)
+            shutil.rmtree(path.with_name("metadata-revisions"))
 
         started = cluster.nodes if current_starts else [empty, lagging]
         for node in started:

@@ -37,7 +37,7 @@ from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProce
 from refbank.server.admission.progress import Progress
 from refbank.server.admission.sqlite_check import list_data_directories
 from refbank.server.admission.state import EtcdOrigin, StateFile
-from refbank.server.admission.stores import create_ssl_context
+from refbank.server.admission.stores import create_revision_marks, create_ssl_context
 from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.admission.wal import list_wal_files
 from refbank.server.cluster import keys
@@ -68,7 +68,7 @@ from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore, Record
-from refbank.storage.sqlite_guard import OutdatedFileError, RevisionMarks
+from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
 
 _ETCD_START_TIMEOUT_SECONDS = 60.0
@@ -345,7 +345,7 @@ class _Recovery:
         new_path = self._work_directory / "new"
         if self._sqlite_file is not None:
             # Its revisions exceed those of every earlier file, so nodes refuse all of those.
-            marked_revision = RevisionMarks(self._sqlite_file).read_max_revision()
+            marked_revision = create_revision_marks(self._config).read_max_revision()
             create_database(new_path, max(epoch, marked_revision))
         async with self._open_store(new_path, epoch) as store:
             for key, value in values.items():

@@ -75,8 +75,10 @@ class RevisionMarks:
     after its revision is durable, and before the transaction returns.
     """
 
-    def __init__(self, sqlite_file: Path) -> None:
-        self.directory = sqlite_file.with_name(f"{sqlite_file.stem}-revisions")
+    def __init__(self, sqlite_file: Path, node_id: str, cluster_key: str, cluster_id: str) -> None:
+        """The marks concern no file whose `cluster_key` has another value than `cluster_id`."""
+        self.directory = sqlite_file.with_name(f"{sqlite_file.stem}-revisions") / cluster_id
+        self._node_id, self.cluster_key, self.cluster_id = node_id, cluster_key, cluster_id
 
     def read_max_revision(self) -> int:
         revisions = [0]
@@ -88,8 +90,8 @@ class RevisionMarks:
                     revisions.append(revision)
         return max(revisions)
 
-    def write_mark(self, name: str, revision: int) -> None:
-        path = self.directory / name
+    def write_mark(self, connection_name: str, revision: int) -> None:
+        path = self.directory / f"{self._node_id}.{connection_name}"
         is_new = not path.exists()
         create_directory(self.directory)
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)

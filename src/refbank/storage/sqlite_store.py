@@ -106,16 +106,16 @@ def create_database(path: Path, revision: int) -> None:
 class _Connection:
     """A lazily opened connection with its own thread."""
 
-    def __init__(self, path: Path, mark_name: str | None) -> None:
+    def __init__(self, path: Path, marks: RevisionMarks | None, name: str) -> None:
         self._path, self._wal_path = path, Path(f"{path.resolve()}-wal")
-        self._marks, self._mark_name = RevisionMarks(path), mark_name
+        self._marks, self._name = marks, name
         self._database: sqlite3.Connection | None = None
         self._inode = 0
         self._durable_revision = 0
         self.executor = ThreadPoolExecutor(1, "sqlite")
 
     def _read_min_revision(self) -> int:
-        marked_revision = self._marks.read_max_revision() if self._mark_name else 0
+        marked_revision = self._marks.read_max_revision() if self._marks else 0
         return max(marked_revision, self._durable_revision)
 
     def connect(self) -> sqlite3.Connection:
@@ -126,6 +126,12 @@ class _Connection:
             self._database = _open_database(self._path)
             self._inode = self._path.stat().st_ino
         return self._database
+
+    def _is_of_other_cluster(self, database: sqlite3.Connection) -> bool:
+        if (marks := self._marks) is None:
+            return False
+        record = _read_records(database, [marks.cluster_key]).get(marks.cluster_key)
+        return record is not None and record.value != marks.cluster_id.encode()
 
     def _read_revision(self, database: sqlite3.Connection, min_revision: int) -> int:
         """Return the store's revision, unless the file is outdated."""
@@ -163,7 +169,8 @@ class _Connection:
         is_write = bool(puts or deletes)
         min_revision = self._read_min_revision()  # before the transaction's snapshot
         with self._open_transaction(is_write, deadline) as database:
-            revision = self._read_revision(database, min_revision)
+            is_foreign = self._is_of_other_cluster(database)  # The caller refuses it by name.
+            revision = self._read_revision(database, 0 if is_foreign else min_revision)
             may_have_changed = is_write or revision > self._durable_revision
             if may_have_changed and not has_pages_of_one_revision(database):
                 raise create_outdated_error(self._path, "is older than its write-ahead log")
@@ -182,10 +189,10 @@ class _Connection:
             records = _read_records(database, reads)
         # The fsync follows the commit because a process that is paused while it holds the write
         # lock blocks all others. Readers therefore also sync before they return a new revision.
-        if revision > self._durable_revision:
+        if revision > self._durable_revision and not is_foreign:
             sync_file(self._wal_path)
-            if self._mark_name is not None:
-                self._marks.write_mark(self._mark_name, revision)
+            if self._marks is not None:
+                self._marks.write_mark(self._name, revision)
             self._durable_revision = revision
         return TransactionResult(succeeded, revision, records)
 
@@ -197,10 +204,10 @@ class _Connection:
 class SqliteStore:
     """Implements `MetadataStore`. Reads never wait for a writer."""
 
-    def __init__(self, path: Path, node_id: str | None = None) -> None:
-        """With a `node_id`, refuse a file that is older than any node has seen."""
-        self._reader = _Connection(path, node_id and f"{node_id}.reader")
-        self._writer = _Connection(path, node_id and f"{node_id}.writer")
+    def __init__(self, path: Path, marks: RevisionMarks | None = None) -> None:
+        """With `marks`, refuse a file that is older than any node has seen."""
+        self._reader = _Connection(path, marks, "reader")
+        self._writer = _Connection(path, marks, "writer")
         self._has_connected = False
 
     async def transact(

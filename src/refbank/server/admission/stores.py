@@ -6,10 +6,13 @@ import ssl
 from collections.abc import Callable, Sequence
 
 from refbank.protocol.messages import Member
+from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
 from refbank.server.config import NodeConfig
+from refbank.server.identity.label import load_identity
 from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore
+from refbank.storage.sqlite_guard import RevisionMarks
 from refbank.storage.sqlite_store import SqliteStore
 
 GetMembers = Callable[[], Sequence[Member]]
@@ -27,10 +30,16 @@ def list_etcd_endpoints(node_id: str, members: Sequence[Member]) -> list[str]:
     return [m.etcd_client_url for m in ranked if m.is_voter and m.etcd_client_url]
 
 
+def create_revision_marks(config: NodeConfig) -> RevisionMarks:
+    assert config.sqlite_file is not None
+    cluster_id = load_identity(config).cluster_id
+    return RevisionMarks(config.sqlite_file, config.node_id, keys.CLUSTER_ID, cluster_id)
+
+
 def open_metadata_store(config: NodeConfig, get_members: GetMembers) -> MetadataStore:
     if config.metadata == "sqlite":
         assert config.sqlite_file is not None
-        return SqliteStore(config.sqlite_file, config.node_id)
+        return SqliteStore(config.sqlite_file, create_revision_marks(config))
     return EtcdStore(
         lambda: list_etcd_endpoints(config.node_id, get_members()), create_ssl_context(config)
     )

@@ -99,6 +99,8 @@ def test_node_and_station_continue(stored_cluster, directory, expected):
             assert getattr(state, name) == expected["station_state"][name]
         verdict = station.inspect_part(expected["patches"], timeout_seconds=60)
         assert (verdict.version, verdict.threshold) == (expected["version"], expected["threshold"])
+        assert state.calibration.lowest_threshold == expected["threshold"]
+        assert station.get_state().cluster_id is not None
 
         client = stored_cluster.create_client()
         rows = client.export_vectors("panel")

@@ -117,6 +117,21 @@ def test_an_approved_upload_is_not_screened_again_after_a_restore(clientless_lin
             assert station.sync_contributions()[0].digest == receipts[name].digest
 
 
+def test_state_without_an_identity_refuses_a_cluster_below_its_floor(clientless_line, clusters):
+    line = clientless_line
+    line.publish_vectors(line.sample_patches(1))
+    clusters.open_station().close()
+    (line.directory / "s1" / "cluster").unlink()  # as release 0.2.0 left it
+    clusters.start_cluster()
+    line.create_part_type()
+    line.publish_vectors(part := line.sample_patches(20))
+    cluster_id = line.client.get_cluster_identity().cluster_id
+    with clusters.open_station() as station:
+        assert f"adopt_cluster_id={cluster_id!r}" in station.inspect_part(part).reason
+    with clusters.open_station(adopt_cluster_id=cluster_id) as station:
+        assert station.inspect_part(part).version == 1
+
+
 def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_line, clusters):
     line = clientless_line
     clusters.sync_station(patches=(patches := line.sample_patches(1, offset=3)))

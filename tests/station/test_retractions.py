@@ -73,6 +73,21 @@ def test_an_unsent_summary_loses_only_the_second_image(line):
         assert_only_the_defect_is_excluded(line, station, defect, new_mode)
 
 
+def test_a_bulk_retraction_quarantines_the_second_image_of_each_defect(line):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(20))
+    defects, receipts = np.concatenate([line.sample_patches(1, x) for x in (3, 9, 27)]), []
+    with line.open_station() as station:
+        for defect in defects:
+            station.add_approved_patches(defect[None])
+            receipts += line.sync_station(station)
+        station.add_approved_patches(defects + 0.001)
+        for receipt in receipts:
+            line.retract_contribution(receipt)
+        assert line.sync_station(station) == []
+        assert station.get_state().quarantined_batch_ids == [1, 2, 3]
+
+
 def test_a_second_image_that_was_sent_before_the_retraction_is_suspect(line):
     line.create_part_type()
     line.publish_vectors(line.sample_patches(20))

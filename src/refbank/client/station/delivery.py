@@ -13,6 +13,7 @@ from refbank.client.station.outbox import Outbox, OutboxEntry
 from refbank.client.station.quarantine import Neighborhood, Quarantine, measure_novelties
 from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
+from refbank.client.station.summary import POOL_BYTES
 from refbank.errors import (
     AuthenticationError,
     ConflictError,
@@ -26,6 +27,8 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
 from refbank.protocol.manifests import Manifest
 from refbank.vectors import Vectors, compute_vectors_digest
+
+_Records = dict[str, ContributionRecord]  # by digest
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +72,7 @@ class Delivery:
         own = [[e.digest, *e.superset_digests] for e in entries if e.is_retracted]
         return {item.digest for item in foreign if item.is_retracted}.union(*own)
 
-    def _apply_records(self, records: dict[str, ContributionRecord], *, starts_sync: bool) -> None:
+    def _apply_records(self, records: _Records, *, starts_sync: bool) -> None:
         sequences = [record.receipt.sequence for record in records.values()]
         self.min_sequence = max(self.min_sequence, 1 + max(sequences, default=0))
         entries = self._outbox.list_entries()
@@ -80,16 +83,15 @@ class Delivery:
         for entry in entries:
             if record := records.get(entry.digest):
                 self._store_receipt(entry, record.receipt, record.version)
-        # Later steps read each entry again, because a quarantine changes other entries.
         retracted_digests = self._list_retracted_digests(entries)
         for digest in retracted_digests & records.keys():
             if records[digest].retraction is None:
                 records[digest] = self._repeat_retraction(records[digest])
-        for entry in entries:
-            record = records.get(entry.digest)
-            is_retracted = record.retraction if record else entry.digest in retracted_digests
-            if is_retracted and not entry.is_retracted:
-                self._quarantine_entry(self._outbox.read_entry(entry.entry_id), record)
+        retracted_digests -= records.keys()
+        retracted_digests |= {digest for digest, record in records.items() if record.retraction}
+        self._quarantine_entries(
+            [e for e in entries if e.digest in retracted_digests and not e.is_retracted], records
+        )
         for digest, contribution in self._foreign.list_contributions().items():
             if digest in foreign_digests and records[digest].retraction:
                 self._quarantine_foreign(contribution, records[digest])
@@ -147,7 +149,7 @@ class Delivery:
         entry.review_reason = error.reason
         if isinstance(error, ContributionRejectedError):
             self._outbox.write_entry(entry)
-            self._quarantine_entry(entry, None, is_rejected=True)
+            self._quarantine_group([entry], {}, is_rejected=True)
             return
         assert isinstance(error, HeldForReviewError)
         logger.warning("sequence=%d awaits a review: %s", entry.sequence, error)
@@ -164,27 +166,44 @@ class Delivery:
             record.receipt, timeout_seconds=bank.timeout_seconds
         )
 
-    def _quarantine_entry(
-        self, entry: OutboxEntry, record: ContributionRecord | None, *, is_rejected: bool = False
+    def _quarantine_entries(self, entries: list[OutboxEntry], records: _Records) -> None:
+        """Each group reads all stored patches once, and a bulk retraction has many entries."""
+        group: list[OutboxEntry] = []
+        for entry in entries:
+            group.append(entry)
+            if entry is entries[-1] or sum(item.byte_count for item in group) >= POOL_BYTES:
+                self._quarantine_group(group, records)
+                group = []
+
+    def _quarantine_group(
+        self, entries: list[OutboxEntry], records: _Records, *, is_rejected: bool = False
     ) -> None:
-        """Quarantine the batches behind `entry`, and the patches that resemble its rows."""
-        cause = "rejected" if is_rejected else "retracted"
-        logger.warning("sequence=%d is %s: quarantining %s", entry.sequence, cause, entry.batch_ids)
-        if (vectors := self._outbox.read_all_vectors(entry)) is None:
-            vectors = self._download_rows(record)
-        if vectors is not None:
-            # Until the retraction is published, the rows hide each other's novelty in the bank.
-            novelties = np.maximum(
-                measure_novelties(self._bank, vectors, record),
-                self._quarantine.read_stored_novelties(vectors, entry.batch_ids),
+        """Quarantine the batches behind `entries`, and the patches that resemble their rows."""
+        cause, rows, novelties = "rejected" if is_rejected else "retracted", [], []
+        for entry in entries:
+            logger.warning(
+                "sequence=%d is %s: quarantining %s", entry.sequence, cause, entry.batch_ids
             )
-            radius = max(entry.filter_threshold, self._database.read_properties().filter_threshold)
-            self._quarantine.quarantine_neighbors(Neighborhood(vectors, novelties, radius))
+            record = records.get(entry.digest)
+            if (vectors := self._outbox.read_all_vectors(entry)) is None:
+                vectors = self._download_rows(record)
+            if vectors is not None:
+                # Until the retraction is published, the rows hide each other's novelty in the bank.
+                stored = self._quarantine.read_stored_novelties(vectors, entry.batch_ids)
+                rows.append(vectors)
+                novelties.append(np.maximum(measure_novelties(self._bank, vectors, record), stored))
+        if rows:
+            radius = max(item.filter_threshold for item in entries)
+            radius = max(radius, self._database.read_properties().filter_threshold)
+            self._quarantine.quarantine_neighbors(
+                Neighborhood(np.concatenate(rows), np.concatenate(novelties), radius)
+            )
         with self._database.open_transaction():
-            self._reference_set.quarantine_batches(entry.batch_ids)
-            entry.is_retracted = not is_rejected
-            entry.review_state = "rejected" if is_rejected else None
-            self._outbox.delete_vectors(entry)
+            self._reference_set.quarantine_batches({i for item in entries for i in item.batch_ids})
+            for entry in entries:
+                entry.is_retracted = not is_rejected
+                entry.review_state = "rejected" if is_rejected else None
+                self._outbox.delete_vectors(entry)
 
     def _quarantine_foreign(
         self, contribution: ForeignContribution, record: ContributionRecord

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.state_files import read_state_file, write_state_file
+from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
 
 
@@ -31,6 +32,16 @@ class VersionFloor:
         with self._lock:
             self._path.unlink(missing_ok=True)
             self.value = None
+
+    def is_above_head(self, bank: RemoteBank) -> bool:
+        """Return whether the head that a quorum confirms is below the floor."""
+        if (value := self.value) is None or value[0] == 0:
+            return False
+        try:
+            head = bank.read_head()
+        except NotFoundError:
+            return True
+        return head is None or head.version < value[0]
 
     def advance_to_head(self, bank: RemoteBank) -> None:
         """Raise the floor to the head that a quorum confirms."""

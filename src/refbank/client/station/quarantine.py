@@ -81,8 +81,10 @@ class Quarantine:
         for segment in reference_set.read_segments(reference_set.list_array_ids()):
             states = segment.coverage["state"]
             indices = np.flatnonzero(states != PatchState.QUARANTINED)
-            patches = reference_set.read_patches(segment.array_id, indices)
-            if patches is not None and len(patches):
+            patches = (
+                reference_set.read_patches(segment.array_id, indices) if len(indices) else None
+            )
+            if patches is not None:
                 is_member = neighborhood.find_members(
                     patches, states[indices] == PatchState.WITHHELD
                 )

@@ -114,11 +114,11 @@ class Station:
             self._check_extractor(directory)
             properties = self._database.read_properties()
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
-            self._binding = ClusterBinding(directory, client, properties.cluster)
+            self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
+            self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
             self._synchronizer = Synchronizer(
                 self._database, self._reference_set, self._binding, limits, clock
             )
-            self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
             self._connect_to_cluster(directory, adopt_cluster_id)
             self._reports = ReportSender(self._send_report)
             self._calibrator = Calibrator(
@@ -129,18 +129,22 @@ class Station:
             stack.callback(self._reports.close)
             self._resources = stack.pop_all()
 
+    def _check_or_adopt_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
+        try:
+            self._binding.check_cluster(_OPEN_TIMEOUT_SECONDS)
+        except ForeignClusterError:
+            observed = self._bank.client.get_cluster_identity()
+            if observed is None or observed.cluster_id != adopt_cluster_id:
+                raise
+            # Version numbers start again. Storing the identity also syncs both deletions.
+            (directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
+            self._floor.delete_floor()
+            self._binding.store_identity(observed)
+
     def _connect_to_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
         """A foreign cluster is no error here, since its restore may still be in progress."""
-        client = self._bank.client
         try:
-            observed = client.fetch_cluster_identity(timeout_seconds=_OPEN_TIMEOUT_SECONDS)
-            is_adopted = observed is not None and observed.cluster_id == adopt_cluster_id
-            if observed is not None and is_adopted and self._binding.is_foreign(observed):
-                # Version numbers start again. Storing the identity also syncs both deletions.
-                (directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
-                self._floor.delete_floor()
-                self._binding.store_identity(observed)
-            self._binding.check_identity(observed)
+            self._check_or_adopt_cluster(directory, adopt_cluster_id)
             self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
             # The disk may be an old one, whose floor is below versions that the station has seen.
             self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
@@ -151,7 +155,7 @@ class Station:
         except UnavailableError as error:
             logger.info("the station opens without the cluster's head: %s", error)
         self._raise_client_floor()
-        client.prepare_scoring(self.part_type)
+        self._bank.client.prepare_scoring(self.part_type)
 
     def _raise_client_floor(self) -> None:
         if not self._has_client_floor and self._floor.value and self._floor.value[0] > 0:
@@ -319,7 +323,8 @@ class Station:
         self, part: NDArray[Any], top_count: int | None, timeout_seconds: float
     ) -> Verdict:
         deadline = time.monotonic() + timeout_seconds
-        self._binding.check_known_cluster(timeout_seconds)
+        if self._binding.is_refused:  # A cluster is foreign only until its restore is complete.
+            self._binding.check_cluster(timeout_seconds)
         self._raise_client_floor()
         try:
             if self._floor.value is None:
@@ -328,7 +333,7 @@ class Station:
             return self._judge_part(part, top_count, deadline)
         except RefbankError:
             # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
-            if (observed := self._bank.client.get_cluster_identity()) is not None:
+            if self._binding.identity and (observed := self._bank.client.get_cluster_identity()):
                 self._binding.check_identity(observed)
             raise
 

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import shutil
 import time
 from collections.abc import Mapping, Sequence
 
@@ -24,20 +23,19 @@ from refbank.protocol.ledger import (
     Retraction,
     compute_contribution_id,
 )
-from refbank.protocol.reviews import HeldContribution
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.backlog import Backlog
+from refbank.server.ledger.held_upload_writer import HeldUploadWriter
 from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import (
     KnownUploads,
     Screening,
     Step,
     Upload,
-    check_quota,
     create_review_error,
     decide_upload,
 )
@@ -48,7 +46,6 @@ from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
 _HOLD_WAIT_SECONDS = 15.0
-_DELETE_TIMEOUT_SECONDS = 3.0
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +70,7 @@ class Ingest:
     ) -> None:
         self._archive, self._coordinator, self._backlog = archive, coordinator, backlog
         self._signer = signer
+        self.held_writer = HeldUploadWriter(archive, coordinator, self._replicate_blob)
         self._name, self._history = archive.name, archive.store.history
         self._head_key, self._hold_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
 
@@ -183,75 +181,15 @@ class Ingest:
         await self._archive.replicate_entries([entry])
         logger.info("acknowledged a contribution", extra={"fields": receipt})
         if held is not None:
-            await self.delete_held_blob(held)
+            await self.held_writer.delete_held_blob(held)
         return receipt
-
-    async def _hold_upload(
-        self, seen: TransactionResult, upload: Upload, vectors: Vectors, reason: str
-    ) -> None:
-        """Store the upload for review, unless `seen` is outdated. Raises ReviewQuotaError."""
-        review = HeldContribution(
-            contribution_id=upload.contribution_id,
-            part_type=self._name,
-            station_id=upload.station_id,
-            sequence=upload.sequence,
-            digest=upload.digest,
-            row_count=upload.row_count,
-            residual_radius=upload.residual_radius,
-            held_at=time.time(),
-            reason=reason,
-        )
-        # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
-        quota_key = keys.format_quota_key(self._name, upload.station_id)
-        usage = await self._coordinator.transact(
-            reads=[quota_key, keys.format_held_prefix(self._name)]
-        )
-        held = [e.review for e in held_uploads.decode_held_entries(usage.records, self._name)]
-        if any(item.contribution_id == review.contribution_id for item in held):
-            return
-        blobs = self._archive.store.blobs
-        disk = await asyncio.to_thread(shutil.disk_usage, blobs.directory)
-        check_quota(review, held, self._archive.part_type.dimension, disk.free)
-        blob = await asyncio.to_thread(
-            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors
-        )
-        reset_keys = await self._replicate_blob(seen, blob)
-        checked_keys = [self._head_key, *_list_tail_keys(upload), *_list_review_keys(upload)]
-        held_key, reservation_key = held_uploads.list_held_keys(review)
-        result = await self._coordinator.transact(
-            conditions={key: seen.get_revision(key) for key in (*checked_keys, *reset_keys)}
-            | {quota_key: usage.get_revision(quota_key)},
-            puts={
-                held_key: msgspec.json.encode(HeldEntry(review=review, blob=blob)),
-                reservation_key: upload.contribution_id.encode(),
-                quota_key: b"1",
-            },
-        )
-        if result.succeeded:
-            trigger_failpoint("ingest-after-hold")
-            logger.warning("held a contribution for review", extra={"fields": review})
-
-    async def delete_held_blob(self, entry: HeldEntry) -> None:
-        """Free the blob of an upload that is no longer held, on the nodes that are reachable.
-
-        On the others, garbage collection deletes it after the next version.
-        """
-        peers = self._coordinator.peers
-        path = f"/internal/part-types/{self._name}/held-blobs/{entry.blob}"
-        await asyncio.gather(
-            *(
-                peers.call_peer(member, "DELETE", path, timeout_seconds=_DELETE_TIMEOUT_SECONDS)
-                for member in self._archive.list_group()
-                if peers.get_state(member)
-            ),
-            return_exceptions=True,
-        )
 
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, screening = self._archive, None, None
+        upload_keys = [*_list_tail_keys(upload), *_list_review_keys(upload)]
         while True:
-            seen = await self.read_ledger([*_list_tail_keys(upload), *_list_review_keys(upload)])
+            seen = await self.read_ledger(upload_keys)
             known = await self._find_known_uploads(seen, upload)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screening = Screening(await archive.screen.find_suspicion(upload, vectors))
@@ -262,7 +200,9 @@ class Ingest:
                 return decision
             if decision is Step.HOLD:
                 assert screening is not None and screening.suspicion is not None
-                await self._hold_upload(seen, upload, vectors, screening.suspicion)
+                await self.held_writer.hold_upload(
+                    seen, upload_keys, upload, vectors, screening.suspicion
+                )
                 continue
             if blob is None:
                 await self._backlog.admit_upload(

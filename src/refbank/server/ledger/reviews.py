@@ -53,7 +53,7 @@ class Reviews:
             conditions={held_keys[0]: seen.get_revision(held_keys[0])}, deletes=held_keys
         )
         if result.succeeded:
-            await self._ingest.delete_held_blob(held)
+            await self._ingest.held_writer.delete_held_blob(held)
         return result.succeeded
 
     async def _read_decision(
@@ -130,6 +130,7 @@ class Reviews:
             if state.review.rejection is None:
                 review = msgspec.structs.replace(state.review, rejection=rejection)
                 state = msgspec.structs.replace(state, review=review)
+                trigger_failpoint("review-before-rejection")
                 checked_keys = (held_key, entry_key, keys.HEADS + self._name)
                 result = await self._coordinator.transact(
                     conditions={key: seen.get_revision(key) for key in checked_keys},
@@ -140,5 +141,5 @@ class Reviews:
                     continue
                 trigger_failpoint("review-after-rejection")
                 logger.info("rejected a contribution", extra={"fields": review})
-            await self._ingest.delete_held_blob(state)
+            await self._ingest.held_writer.delete_held_blob(state)
             return state.review

@@ -3,6 +3,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from refbank.protocol.frames import EXTENSIONS_HEADER
 from refbank.protocol.stream_pool import PooledStream, StreamPool
 
 
@@ -63,3 +64,24 @@ def test_failed_handshake_fails_the_request():
 
     with pytest.raises(ConnectionRefusedError):
         asyncio.run(StreamPool(refuse_connection).exchange_frames(b"", ()))
+
+
+@pytest.mark.parametrize("has_extensions", [False, True])
+def test_only_a_node_that_announces_extensions_gets_one_or_a_cancellation(has_extensions):
+    frames = Mock(read_frame=asyncio.Event().wait)
+    frames.transport.is_closing = lambda: False
+
+    async def open_stream():
+        return PooledStream(
+            frames, Mock(headers={EXTENSIONS_HEADER: "1"} if has_extensions else {})
+        )
+
+    async def cancel_request():
+        request = asyncio.create_task(StreamPool(open_stream).exchange_frames(b"{}\0{}", ()))
+        await run_ready_tasks()
+        request.cancel()
+        await run_ready_tasks()
+
+    asyncio.run(cancel_request())
+    frames.write_frame.assert_called_once_with(b"{}\0{}" if has_extensions else b"{}", ())
+    assert frames.write_cancellation.called == has_extensions

@@ -64,7 +64,7 @@ class ScoringExecutor:
         is_overloaded = forecast.congestion.is_overloaded(time.monotonic())
         if is_overloaded or search.estimated_seconds <= _MAX_UNSPLIT_SECONDS:
             return 1
-        min_count = 2 if top_count is None and search.is_short_and_live else 1
+        min_count = 2 if top_count is None and search.may_use_last_thread else 1
         limit = min(max(forecast.idle_thread_count, min_count), self.thread_count)
         return min(max(int(search.estimated_seconds / _SLICE_SECONDS), 2), limit)
 
@@ -94,7 +94,7 @@ class ScoringExecutor:
                 f"this node's scoring queue is full for credential_id={credential_id!r} at "
                 f"priority={flow.priority!r}; send fewer requests at a time"
             )
-        search = PooledSearch(flow, estimated_seconds)
+        search = PooledSearch(flow, estimated_seconds, is_excessive=forecast.is_excessive)
         function = functools.partial(
             search_indexes,
             indexes,

@@ -52,6 +52,7 @@ class Search:
     is_paused: bool = False
     used_seconds: float = 0.0
     virtual_start: float = 0.0
+    is_excessive: bool = False  # its credential's load would crowd out an ordinary station
 
     @property
     def rank(self) -> float:
@@ -59,8 +60,9 @@ class Search:
         return self.virtual_start + max(self.used_seconds / _LOAD_UNIT_SECONDS - 1, 0.0)
 
     @property
-    def is_short_and_live(self) -> bool:
-        return self.flow.priority == "live" and self.estimated_seconds <= _ORDINARY_LOAD_SECONDS
+    def may_use_last_thread(self) -> bool:
+        is_short = self.estimated_seconds <= _ORDINARY_LOAD_SECONDS
+        return is_short and self.flow.priority == "live" and not self.is_excessive
 
     @property
     def blocking_seconds(self) -> float:
@@ -92,6 +94,7 @@ class Forecast(NamedTuple):
     idle_thread_count: int
     congestion: CongestionMonitor
     is_delayed: bool  # by its credential's load or by its priority
+    is_excessive: bool
 
     def is_full(self, now: float, extra_seconds: float = 0.0) -> bool:
         self.congestion.record_backlog(self.backlog_seconds, now)
@@ -108,8 +111,8 @@ def assign_threads(
 ) -> dict[S, int]:
     """Return how many slices of each search may run. Started searches that are omitted must pause.
 
-    `waiting` is in order of rank. With `reserves_thread`, long and background searches leave one
-    thread to the event loop and to the next live part.
+    `waiting` is in order of rank. With `reserves_thread`, long, background and excessive searches
+    leave one thread to the event loop and to the next live part.
     """
     claims = [
         (s.rank - (0.0 if s.is_paused else _PREEMPTION_SECONDS), False, s)
@@ -122,7 +125,7 @@ def assign_threads(
     free_count, shared_count = thread_count, max(thread_count - reserves_thread, 1)
     assigned: dict[S, int] = {}
     for _, is_queued, search in heapq.merge(claims, new_claims, key=lambda claim: claim[0]):
-        limit = free_count if search.is_short_and_live else min(free_count, shared_count)
+        limit = free_count if search.may_use_last_thread else min(free_count, shared_count)
         if is_queued:
             is_paused = search.started_count and search not in assigned
             count = 0 if is_paused else min(search.queued_count, limit)
@@ -135,7 +138,7 @@ def assign_threads(
         if count > 0:
             assigned[search] = assigned.get(search, 0) + count
             free_count -= count
-            shared_count -= 0 if search.is_short_and_live else count
+            shared_count -= 0 if search.may_use_last_thread else count
             if free_count == 0:
                 break
     return assigned
@@ -157,6 +160,7 @@ class SearchQueue(Generic[S]):
         )
         self._waiting_seconds = 0.0  # the sum of their `blocking_seconds`
         self._updated_at = self._reserved_until = -math.inf
+        self._last_undelayed = ("", -math.inf)  # that search's credential and arrival
 
     def _list_loads(self, flow: Flow) -> tuple[_Load, _Load]:
         """Return the load of the flow's credential at that priority, and the flow's own."""
@@ -188,8 +192,14 @@ class SearchQueue(Generic[S]):
         # Long searches need no queue to keep the threads busy.
         is_long = own.pending_seconds > own.search_count * _ORDINARY_LOAD_SECONDS
         is_saturated |= is_long and own.search_count >= self.thread_count
-        is_short = estimated_seconds <= _ORDINARY_LOAD_SECONDS and flow.priority == "live"
-        usable_count = self.thread_count if is_short else self._count_shared_threads(now)
+        # Alone on a node, a credential may use every thread.
+        other_id, arrived_at = self._last_undelayed
+        has_neighbor = other_id != flow.credential_id and now < arrived_at + _ACTIVITY_SECONDS
+        is_excessive = has_neighbor and delay_seconds >= _BACKGROUND_DELAY_SECONDS
+        is_unlimited = Search(
+            flow, estimated_seconds, is_excessive=is_excessive
+        ).may_use_last_thread
+        usable_count = self.thread_count if is_unlimited else self._count_shared_threads(now)
         is_delayed = start > now + _PREEMPTION_SECONDS
         return Forecast(
             virtual_start=start,
@@ -198,15 +208,18 @@ class SearchQueue(Generic[S]):
             idle_thread_count=max(usable_count - slice_count, 0),
             congestion=self._congestions[flow.priority, is_delayed],
             is_delayed=is_delayed,
+            is_excessive=is_excessive,
         )
 
     def add_search(self, search: S, forecast: Forecast, now: float) -> None:
-        search.virtual_start = forecast.virtual_start
+        search.virtual_start, search.is_excessive = forecast.virtual_start, forecast.is_excessive
+        if not forecast.is_delayed:
+            self._last_undelayed = (search.flow.credential_id, now)
         for load in self._list_loads(search.flow):
             load.pending_seconds += search.estimated_seconds
             load.search_count += 1
         self._loads[search.flow].last_virtual_start = search.virtual_start
-        if search.is_short_and_live:
+        if search.may_use_last_thread:
             self._reserved_until = now + _ACTIVITY_SECONDS
         bisect.insort_right(self.waiting, search, key=lambda s: s.virtual_start)
         self._waiting_seconds += search.blocking_seconds

@@ -9,10 +9,11 @@ import pytest
 from refbank.errors import ForeignClusterError
 from refbank.protocol.identity import ClusterIdentity, add_ancestors, encode_identity
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.identity import ballots
 from refbank.server.identity.standing import IdentityReport, Standing, decide_standing
 from refbank.server.identity.store import ClusterStore
+from refbank.server.identity.upgrade_check import find_catalog_conflict
 from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 
@@ -160,3 +161,24 @@ def test_store_of_the_previous_release_is_labeled_by_the_first_write(tmp_path):
         await store.close()
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("epoch", "records", "is_foreign"),
+    [
+        (1, {"head": Record(b"2", 9), "members": Record(b"a", 2)}, False),
+        (1, {"head": Record(b"1", 5)}, False),
+        (0, {"head": Record(b"7", 50)}, False),
+        (1, {"head": Record(b"7", 50)}, True),
+        (1, {"head": Record(b"other", 9)}, True),
+        (1, {"members": Record(b"a", 3)}, True),
+        (1, {"other-head": Record(b"1", 5)}, True),
+    ],
+)
+def test_unlabeled_catalog_must_be_an_earlier_state_of_the_current_one(epoch, records, is_foreign):
+    def create_update(epoch, records):
+        revision = max(record.revision for record in records.values())
+        return CatalogUpdate(position=(epoch, revision), after_revision=0, records=records)
+
+    current = create_update(1, {"head": Record(b"2", 9), "members": Record(b"a", 2)})
+    assert (find_catalog_conflict(create_update(epoch, records), current) is not None) == is_foreign

@@ -15,7 +15,7 @@ from collections.abc import Callable, Mapping
 import msgspec
 from aiohttp import web
 
-from refbank.errors import AuthenticationError, RefbankError, UnavailableError
+from refbank.errors import AuthenticationError, ConflictError, RefbankError, UnavailableError
 from refbank.protocol.credentials import verify_token
 from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
 from refbank.protocol.messages import Member
@@ -36,11 +36,13 @@ from refbank.server.identity.label import (
     has_storage_state,
     is_cache_only,
     load_label,
+    read_label,
     write_label,
 )
 from refbank.server.identity.standing import IdentityReport, decide_standing
 from refbank.server.identity.store import OWNER_KEYS, check_store_records, name_store
 from refbank.server.identity.survey import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, Survey
+from refbank.server.identity.upgrade_check import find_history_conflict
 from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 
@@ -75,10 +77,9 @@ class Gate:
         self._config, self._label, self._survey = config, load_label(config), Survey(config)
         self._has_own_bundle = self._label.deployment_id == config.deployment_id
         self._was_refused = was_refused
-        catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self._catalog = catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
         self._members = catalog.list_members() if self._has_own_bundle else list(config.members)
         self._voters = [member for member in self._members if member.is_voter]
-        self._epoch = catalog.position[0]
         has_marker = (config.data_directory / BOOTSTRAP_MARKER_NAME).exists()
         self._may_bootstrap = has_marker and not has_storage_state(config)
         self._label_lock, self._ballot_round = asyncio.Lock(), 0
@@ -90,7 +91,9 @@ class Gate:
     def _create_report(self) -> IdentityReport:
         label = self._label
         return IdentityReport(
-            identity=label.identity, is_provisional=label.is_provisional, epoch=self._epoch
+            identity=label.identity,
+            is_provisional=label.is_provisional,
+            epoch=self._catalog.position[0],
         )
 
     async def _save_label(self, label: Label) -> None:
@@ -211,6 +214,24 @@ class Gate:
             reason += ", unless a restore of its cluster's backup is still to complete"
         return reason
 
+    async def _check_unlabeled_disk(self, reports: Mapping[str, IdentityReport]) -> None:
+        """At the first start after the upgrade, the label would vouch for any disk."""
+        config, catalog, identity = self._config, self._catalog, self._label.identity
+        is_unlabeled = catalog.identity is None and read_label(config.data_directory) is None
+        if identity is None or not (is_unlabeled and catalog.has_members_record):
+            return
+        voters = {m.node_id: m for m in (*self._voters, *config.members) if m.is_voter}
+        urls = [m.url for key, m in voters.items() if key in reports and key != config.node_id]
+        if (conflict := await find_history_conflict(catalog, self._survey.transport, urls)) is None:
+            return
+        if not is_cache_only(config):
+            raise ConflictError(
+                f"data_directory={config.data_directory} belongs to another cluster of release "
+                f"0.2.0: {conflict}; {FOREIGN_DISK_ADVICE}"
+            )
+        logger.warning("the cache is not that of this cluster: %s", conflict)
+        await self._join_cluster(identity, is_provisional=False)
+
     async def _attempt_passage(self) -> bool:
         config, own = self._config, self._label.identity
         reports = await self._survey.collect_reports(self._members, self._create_report())
@@ -230,6 +251,7 @@ class Gate:
             is_identity_known=self._has_own_bundle or not (own and own.is_upgraded),
         )
         if standing.action == "serve":
+            await self._check_unlabeled_disk(reports)
             return True
         if standing.action == "join" and standing.identity is not None:
             is_provisional = own is None or self._label.is_provisional

@@ -100,6 +100,12 @@ class TestFaultyStation:
         assert min(report.review_counts.values()) > 0, report.review_counts
 
 
+class TestForeignDisksAndRestores:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["restore_with_surviving_nodes", "insert_foreign_disk"]
+        assert_promises_hold(tmp_path, RunOptions(seed=12, node_count=3), fault_names)
+
+
 class TestPartitions:
     def test_promises_hold(self, tmp_path):
         fault_names = ["partition_etcd_leader", "drop_connections_one_way", "partition_all"]

@@ -141,6 +141,7 @@ def test_every_operation_answers_as_described(
     assert call("find_missing_blobs", [digest], part_type="restored") == []
     call("join_blobs", [digest, digest], part_type="restored")
     call("restore_head", **door, digest=admin_client.get_manifest("door", 2).digest)
+    call("record_ancestors", [{"cluster_id": admin_client.get_cluster_identity().cluster_id}])
     assert api.succeeded_ids == api.operations.keys()
 
 

@@ -34,6 +34,7 @@ def print_status(
     """Show problems, the nodes, and each part type's version, backlog, replicas and load."""
     with open_client(config) as client:
         status = client.get_status(timeout_seconds=timeout_seconds)
+        identity = client.get_cluster_identity()
     if as_json:
         print_json(status)
         return
@@ -49,6 +50,9 @@ def print_status(
         print()
     else:
         print("Problems: none")
+    if identity is not None:
+        sources = [ancestor.cluster_id or "a backup of 0.2.0" for ancestor in identity.ancestors]
+        print(f"Cluster ID: {', restored from '.join([identity.cluster_id, *sources[:1]])}")
     print("Quorum: yes\n" if status.has_quorum else "Quorum: NO; publishing waits\n")
     print_records(
         {

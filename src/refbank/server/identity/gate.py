@@ -214,6 +214,15 @@ class Gate:
             reason += ", unless a restore of its cluster's backup is still to complete"
         return reason
 
+    def _may_follow(self, report: IdentityReport, sqlite_owner: ClusterIdentity | None) -> bool:
+        """Return False for a peer that this node's empty disk already knows to be foreign."""
+        if (identity := report.identity) is None or report.has_quorum:
+            return True
+        if not self._may_bootstrap:
+            return sqlite_owner is None or sqlite_owner.cluster_id == identity.cluster_id
+        # Release 0.2.0 cannot have created the cluster of a later release's bundles.
+        return self._config.deployment_id is None or not identity.is_upgraded
+
     async def _check_unlabeled_disk(self, reports: Mapping[str, IdentityReport]) -> None:
         """At the first start after the upgrade, the label would vouch for any disk."""
         config, catalog, identity = self._config, self._catalog, self._label.identity
@@ -235,13 +244,9 @@ class Gate:
     async def _attempt_passage(self) -> bool:
         config, own = self._config, self._label.identity
         reports = await self._survey.collect_reports(self._members, self._create_report())
-        if own is None and self._may_bootstrap and config.deployment_id is not None:
-            # Release 0.2.0 cannot have created the cluster of a later release's bundles.
-            reports = {
-                node_id: report
-                for node_id, report in reports.items()
-                if report.identity is None or not report.identity.is_upgraded
-            }
+        if own is None:
+            owner = decode_identity(await _read_sqlite_owner(config))
+            reports = {key: r for key, r in reports.items() if self._may_follow(r, owner)}
         standing = decide_standing(
             config.node_id,
             reports,

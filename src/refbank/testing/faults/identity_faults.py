@@ -133,6 +133,11 @@ def _run_command(testbed: FaultTestbed, *arguments: str | Path) -> None:
         raise audit.PromiseError("restore", f"refbank {arguments[0]} failed: {result.stderr}")
 
 
+def _create_unrecorded_client(testbed: FaultTestbed, indices: Sequence[int], token: str) -> Client:
+    endpoints = [testbed.cluster.endpoints[index] for index in indices]
+    return Client(endpoints, token, ca_certificate=testbed.cluster.ca_certificate)
+
+
 def _write_current_members(testbed: FaultTestbed) -> None:
     """Make the bundles those of a cluster that starts with today's members."""
     with audit.require_success("restore", "reading the status"):
@@ -146,9 +151,8 @@ def _record_restore(
     testbed: FaultTestbed, backup_directory: Path, versions: dict[str, int]
 ) -> None:
     """`versions` are the heads from before the backup."""
-    endpoints = [testbed.cluster.endpoints[index] for index in testbed.voters]
     with (
-        Client(endpoints, testbed.cluster.admin_token) as client,
+        _create_unrecorded_client(testbed, testbed.voters, testbed.cluster.admin_token) as client,
         audit.require_success("restore", "listing the manifests"),
     ):
         for entry in read_backup_index(backup_directory).entries:
@@ -170,7 +174,7 @@ def _record_restore(
 def _expect_adoption(testbed: FaultTestbed, index: int, revoked_token: str) -> None:
     """Once the node counts as up, it refuses a token that only the restored cluster revoked."""
     testbed.expect_recovery([index])
-    client = Client([testbed.cluster.endpoints[index]], revoked_token)
+    client = _create_unrecorded_client(testbed, [index], revoked_token)
     with client, contextlib.suppress(AuthenticationError):
         client.list_part_types(timeout_seconds=_TIMEOUT_SECONDS)
         raise audit.PromiseError("restore", f"node-{index} accepts a revoked token")

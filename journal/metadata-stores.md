@@ -22,7 +22,7 @@ and 16.1 ms at p99 (300 writes).
   etcd refuses even that, so the alarm stayed. The test had passed once, presumably because one
   member was still below the quota. The revision now comes from the status call.
 
-etcd 3.5 was not available from Debian 12 or conda-forge, and is untested.
+etcd 3.5 is not in Debian 12 or conda-forge; later runs took it from newer Debian releases.
 
 ## SQLite
 

@@ -96,6 +96,32 @@ def test_rows_that_tie_are_not_all_verified(bank, gain):
     assert set(search_indexes([index], patches, excluded_row_ids=excluded)[1]) == {2}
 
 
+@pytest.mark.parametrize("normal_count", [0, ROW_COUNT])
+@pytest.mark.parametrize("set_count", [1, 3])
+def test_near_duplicates_are_not_all_verified(bank, search_by_brute_force, normal_count, set_count):
+    rng, normal_rows = np.random.default_rng(0), bank[0][:normal_count]
+    noise = 1e-5 * rng.standard_normal((6030, DIMENSION), np.float32)
+    patches, duplicates = np.split(np.resize(bank[2][:set_count], noise.shape) + noise, [30])
+    rows = np.concatenate([normal_rows, duplicates])
+    row_ids = np.arange(len(rows))
+    expected = search_by_brute_force(rows, row_ids, patches)
+    for index in (
+        ExactIndex.build(rows, expected_query_count=100),
+        reload_index(ExactIndex.build(rows)),
+        ExactIndex.build(normal_rows).update(duplicates, row_ids[normal_count:], []),
+    ):
+        assert count_work([index], patches)["verifications"] < 100 * len(patches)
+        assert_array_equal(search_indexes([index], patches), expected)
+
+
+def test_noise_with_the_norm_of_offset_rows_adds_little_work(bank):
+    rows, patches = bank[0] + 100, bank[3] + 100
+    noise = 100 * np.random.default_rng(0).standard_normal((3000, DIMENSION), np.float32)
+    expected = count_work([ExactIndex.build(rows)], patches)
+    work = count_work([ExactIndex.build(np.concatenate([rows, noise]))], patches)
+    assert work["multiplications"] < 2 * expected["multiplications"]
+
+
 @settings(max_examples=40, deadline=None)
 @given(
     seed=st.integers(0, 2**32),

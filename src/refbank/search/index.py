@@ -14,12 +14,14 @@ from refbank.formats import check_format_version
 from refbank.search.cancellation import Cancellation
 from refbank.search.layout import FORMAT_VERSION
 from refbank.search.part import SIZE_RATIO, Part, collect_rows, group_parts
+from refbank.search.partition import Indices
 from refbank.search.query import Search, prepare_homes
 from refbank.search.scope import get_scopes
 from refbank.search.segment import Segment
 from refbank.search.self_check import check_kernels
 from refbank.search.stored_arrays import pack_arrays, unpack_arrays
 from refbank.search.strata import NormRange, compute_norms, split_strata
+from refbank.search.subsets import label_duplicates, split_subsets
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 
 
@@ -72,13 +74,13 @@ class ExactIndex:
         return cls(dimension, [part, *_build_parts(vectors, row_ids, 1)])
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
-        """Return the index as read-only arrays. An index with added rows is rebuilt first."""
+        """Return the index as read-only arrays. Rows added to the first part rebuild it."""
         arrays: dict[str, NDArray[Any]] = {"format": np.array([FORMAT_VERSION], np.int64)}
         no_rows = np.empty((0, self.dimension), np.float32)
         if self.row_count == 0:
             return arrays | {"vectors": no_rows}
         no_ids, parts = np.empty(0, np.int64), list(self._parts)
-        if len(_list_segments(group_parts(parts)[0])) > 1:
+        if len(parts[0].segments) > 1:
             parts = _build_parts(*collect_rows(self._get_segments(), no_rows, no_ids), 1)
         other_rows = collect_rows(_list_segments(parts[1:]), no_rows, no_ids)
         return arrays | pack_arrays(parts[0], *other_rows)
@@ -138,8 +140,8 @@ class ExactIndex:
         is_pending = np.ones(len(ids), np.bool_)
         for stratum in group_parts(parts):
             is_member = is_pending & stratum[0].norm_range.accept_norms(norms)
-            members = slice(None) if is_member.all() else is_member
-            updated_parts += _update_stratum(stratum, vectors[members], ids[members], thread_count)
+            members = _select_rows(vectors, ids, np.flatnonzero(is_member))
+            updated_parts += _update_stratum(stratum, *members, thread_count)
             is_pending &= ~is_member
         updated_parts += _build_parts(vectors[is_pending], ids[is_pending], thread_count)
         return ExactIndex(self.dimension, updated_parts)
@@ -172,18 +174,25 @@ def _build_parts(
     query_count: float = np.inf,
     query_sample: Vectors | None = None,
 ) -> list[Part]:
-    """Return one part for each stratum of the rows, with the largest first."""
+    """Return one part for each subset of each stratum of the rows, with the largest first."""
     norms, parts = compute_norms(vectors), []
     for rows in split_strata(norms):
         check_kernels()
-        members, sample = slice(None) if len(rows) == len(norms) else rows, None
+        stratum, ids = _select_rows(vectors, row_ids, rows)
+        sample = None
         if query_sample is not None:
             is_similar = NormRange.measure(norms[rows]).accept_norms(compute_norms(query_sample))
             sample = query_sample[is_similar] if is_similar.any() else None
-        parts.append(
-            Part.build(vectors[members], row_ids[members], thread_count, query_count, sample)
-        )
+        for subset in split_subsets(stratum):
+            subset_rows = _select_rows(stratum, ids, subset)
+            parts.append(Part.build(*subset_rows, thread_count, query_count, sample))
+            sample = None  # Few of its patches resemble the smaller subsets.
     return parts
+
+
+def _select_rows(vectors: Vectors, row_ids: VectorIds, rows: Indices) -> tuple[Vectors, VectorIds]:
+    """Return the ascending `rows` of both arrays, without a copy if those are all rows."""
+    return (vectors, row_ids) if len(rows) == len(row_ids) else (vectors[rows], row_ids[rows])
 
 
 def _update_stratum(
@@ -194,11 +203,16 @@ def _update_stratum(
     row_count = len(row_ids) + sum(part.live_count for part in parts)
     if 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
         return _build_parts(*collect_rows(segments, vectors, row_ids), thread_count)
-    parts[0], vectors, row_ids = parts[0].add_rows(vectors, row_ids, thread_count)
+    spread = float(np.median(parts[0].partition.cells["typical_radius"]))
+    is_duplicate = label_duplicates(vectors, spread) > 0
+    ordinary_rows = _select_rows(vectors, row_ids, np.flatnonzero(~is_duplicate))
+    parts[0], unfit_vectors, unfit_ids = parts[0].add_rows(*ordinary_rows, thread_count)
+    vectors = np.concatenate([unfit_vectors, vectors[is_duplicate]])
+    row_ids = np.concatenate([unfit_ids, row_ids[is_duplicate]])
     if len(row_ids):
         while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(row_ids):
             vectors, row_ids = collect_rows(parts.pop().segments, vectors, row_ids)
-        parts.append(Part.build(vectors, row_ids, thread_count))
+        parts += _build_parts(vectors, row_ids, thread_count)
     return parts
 
 

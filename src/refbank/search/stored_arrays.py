@@ -1,7 +1,7 @@
-"""Stores an index of several strata as one part, which every reader of the format can search.
+"""Stores an index of several parts as one part, which every reader of the format can search.
 
-The first stratum keeps its encoding, and all other rows follow in one more cell. A reader that
-knows the `first_` arrays takes the first stratum from them, and indexes the other rows again.
+The first part keeps its encoding, and all other rows follow in one more cell. A reader that
+knows the `first_` arrays takes the first part from them, and indexes the other rows again.
 """
 
 from __future__ import annotations
@@ -23,7 +23,7 @@ from refbank.vectors import VectorIds, Vectors
 Arrays = dict[str, NDArray[Any]]
 
 _PREFIX = "first_"
-# The first stratum's array of each name is a prefix of the stored one, with a stored length.
+# The first part's array of each name is a prefix of the stored one, with a stored length.
 _SHARED_NAMES = ("vectors", "row_ids", "codes", "boxes", "nibbles", "residuals", "bases")
 _LENGTHS_NAME = _PREFIX + "lengths"
 
@@ -75,7 +75,7 @@ def _append_cell(part: Part, vectors: Vectors, row_ids: VectorIds) -> Part:
 
 
 def pack_arrays(part: Part, vectors: Vectors, row_ids: VectorIds) -> Arrays:
-    """Return the arrays of a part with one segment, and of the rows of all other strata."""
+    """Return the arrays of a part with one segment, and of the rows of all other parts."""
     first = part.get_arrays()
     if len(row_ids) == 0:
         return first

@@ -20,7 +20,7 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore, iterate_chain
 from refbank.banks.vector_reader import VectorReader
 from refbank.errors import InvalidInputError
-from refbank.protocol.ledger import LedgerEntry
+from refbank.protocol.ledger import LedgerEntry, Receipt
 from refbank.protocol.manifests import Manifest, encode_manifest
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex, search_indexes
@@ -47,6 +47,16 @@ class VerificationReport(msgspec.Struct, frozen=True, kw_only=True):
 
 def _is_close(first: float, second: float) -> bool:
     return math.isclose(first, second, rel_tol=_TOLERANCE)
+
+
+def _was_recovered(receipt: Receipt, manifest: Manifest, previous: Manifest | None) -> bool:
+    """Return whether `manifest` lists a contribution that the ledger had lost for a time.
+
+    Its station may meanwhile have used the same sequence for other vectors.
+    """
+    has_skipped_numbers = manifest.version > (previous.version if previous else 0) + 1
+    has_missed_version = previous is not None and receipt.acknowledged_at < previous.created_at
+    return has_skipped_numbers or has_missed_version
 
 
 class _Verifier:
@@ -115,6 +125,7 @@ class _Verifier:
         identities: set[tuple[str | int, ...]] = set()
         retracted: set[str] = set()
         entry_count = vector_count = error_count = 0
+        previous = None
         for manifest, chunk in zip(self._chain, self._chunks, strict=True):
             for entry in chunk.entries:
                 receipt = entry.contribution.receipt
@@ -123,6 +134,8 @@ class _Verifier:
                     (receipt.station_id, receipt.sequence),
                     (receipt.station_id, receipt.digest),
                 }
+                if _was_recovered(receipt, manifest, previous):
+                    keys.remove((receipt.station_id, receipt.sequence))
                 error_count += entry.first_vector_id != vector_count or bool(keys & identities)
                 identities |= keys
                 entry_count, vector_count = entry_count + 1, vector_count + receipt.row_count
@@ -132,6 +145,7 @@ class _Verifier:
                 retracted.add(identifier)
             counts = (manifest.contribution_count, manifest.vector_count)
             error_count += counts != (entry_count, vector_count)
+            previous = manifest
         detail = f"{entry_count} contributions, {len(retracted)} retracted, {error_count} errors"
         return Check("ledger", error_count == 0, detail)
 

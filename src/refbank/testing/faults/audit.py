@@ -111,7 +111,7 @@ def complete_history(
     client: RecordingClient,
     history: HistoryWriter,
     plants: Iterable[PlantDirectory],
-    restores: Sequence[events.Restore] = (),
+    restores: Sequence[events.Restore | events.Recovery] = (),
 ) -> None:
     """Publish what is pending and record every version. The plants must have been stopped."""
     with require_success("P1", "reading the versions"):

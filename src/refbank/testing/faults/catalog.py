@@ -10,6 +10,7 @@ from refbank.testing.faults import (
     disk_faults,
     identity_faults,
     membership_faults,
+    metadata_faults,
     network_faults,
     process_faults,
     retraction_faults,
@@ -64,6 +65,10 @@ _ETCD_FAULTS: list[Fault] = [
     disk_faults.corrupt_etcd_records,
     disk_faults.kill_all_during_rejoin,
 ]
+_SQLITE_FAULTS: list[Fault] = [
+    metadata_faults.lose_sqlite_file,
+    metadata_faults.restore_sqlite_file,
+]
 _NETWORK_FAULTS: list[Fault] = [
     network_faults.partition_minority,
     network_faults.partition_merger,
@@ -99,6 +104,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], options.previous_release is None),
         (_ETCD_FAULTS, has_etcd),
+        (_SQLITE_FAULTS, not has_etcd and options.previous_release is None),
         (_NETWORK_FAULTS, options.is_sandboxed),
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
         (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),

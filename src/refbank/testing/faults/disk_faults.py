@@ -16,7 +16,6 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from refbank.client.sync_client import Client
 from refbank.protocol.ledger import LedgerChunk
 from refbank.server.cluster import keys
 from refbank.testing.faults import audit, targets
@@ -24,6 +23,7 @@ from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
 from refbank.testing.faults.sandbox import Disk, run_command
 from refbank.testing.faults.testbed import FaultTestbed, repeat_in_background
+from refbank.testing.history.model import list_versions
 
 _CORRUPT_BLOB_COUNT = 24
 _DIGEST_LENGTH = 64
@@ -291,8 +291,9 @@ def cut_all_power(testbed: FaultTestbed) -> None:
     restart_bare_majority(testbed)
 
 
-def _list_permanent_blobs(client: Client, part_type: str) -> Iterator[str]:
-    for version in range(1, client.get_manifest(part_type).version + 1):
+def _list_permanent_blobs(testbed: FaultTestbed, part_type: str) -> Iterator[str]:
+    client, skips = testbed.client, [r for r in testbed.restores if r.part_type == part_type]
+    for version in list_versions(client.get_manifest(part_type).version, skips):
         manifest, ledger = client.get_manifest(part_type, version), io.BytesIO()
         yield from (manifest.digest, manifest.ledger, manifest.row_changes)
         client.download_blob(part_type, manifest.ledger, ledger.write)
@@ -302,7 +303,7 @@ def _list_permanent_blobs(client: Client, part_type: str) -> Iterator[str]:
 
 def expect_repaired_disks(testbed: FaultTestbed) -> None:
     """Every voting node ends up with intact blobs only, and all those of the version chain."""
-    required = {p.name: set(_list_permanent_blobs(testbed.client, p.name)) for p in PART_TYPES}
+    required = {p.name: set(_list_permanent_blobs(testbed, p.name)) for p in PART_TYPES}
 
     def list_problems() -> list[str]:
         problems = []

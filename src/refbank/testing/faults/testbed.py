@@ -29,7 +29,7 @@ from refbank.testing.faults.plant import create_recording_client
 from refbank.testing.faults.sandbox import Disk, Network, can_mount_disks
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient
-from refbank.testing.history.events import QuorumChange, Restore
+from refbank.testing.history.events import QuorumChange, Recovery, Restore
 from refbank.testing.local_cluster import LocalCluster
 
 PLANT_COUNT = 2
@@ -101,7 +101,7 @@ class FaultTestbed:
         self._options = options
         self.history_directory = directory / "history"
         self.history = HistoryWriter(self.history_directory, "testbed")
-        self.restores: list[Restore] = []
+        self.restores: list[Restore | Recovery] = []
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir()
         self._environment = _SINGLE_THREAD_ENVIRONMENT | {

@@ -81,7 +81,8 @@ def _check_period(
     yield from ledger_checks.check_receipts(history)
     yield from ledger_checks.check_listings(history)
     yield from ledger_checks.check_inclusion(history)
-    yield from review_checks.check_reviews(history)
+    for segment in history.split_at_recoveries():
+        yield from review_checks.check_reviews(segment)
     for state, count in review_checks.count_reviews(history).items():
         report.review_counts[state] = report.review_counts.get(state, 0) + count
     yield from version_checks.check_immutability(history)

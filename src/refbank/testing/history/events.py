@@ -177,6 +177,21 @@ class Restore(_Event, frozen=True, kw_only=True):
     backup_version: int
     first_version: int  # the one that follows `backup_version`
 
+    @property
+    def last_version(self) -> int:
+        return self.backup_version
+
+
+class Recovery(_Event, frozen=True, kw_only=True):
+    """The metadata store has been rebuilt. No client had a call in flight since its loss.
+
+    Held uploads may be lost, but no version or acknowledged write.
+    """
+
+    part_type: str
+    last_version: int
+    first_version: int  # the one that follows `last_version`
+
 
 class QuorumChange(_Event, frozen=True, kw_only=True):
     """The test has taken the majority away or given it back. A history starts with a majority."""
@@ -212,6 +227,7 @@ PartTypeEvent = (
     | Snapshot
     | Coverage
     | Restore
+    | Recovery
 )
 Event = PartTypeEvent | QuorumChange | Failure | Fault
 

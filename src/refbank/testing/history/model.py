@@ -12,9 +12,12 @@ from typing import TypeVar
 import numpy as np
 
 from refbank.testing.history.events import (
+    HeldListing,
     ManifestRead,
     PartTypeEvent,
+    Recovery,
     Restore,
+    ReviewState,
     Snapshot,
     Submission,
     compute_rows_digest,
@@ -64,12 +67,12 @@ class Timeline:
         return self._versions[bisect.bisect_left(self._times, moment)]
 
 
-def list_versions(head_version: int, restores: Iterable[Restore]) -> list[int]:
-    """Return the versions up to the head. A restore skips the numbers after its backup's."""
+def list_versions(head_version: int, restores: Iterable[Restore | Recovery]) -> list[int]:
+    """Return the versions up to the head. A restore or a recovery skips some numbers."""
     versions: list[int] = []
     start = 1
     for restore in restores:
-        versions += range(start, min(restore.backup_version, head_version) + 1)
+        versions += range(start, min(restore.last_version, head_version) + 1)
         start = restore.first_version
     return [*versions, *range(start, head_version + 1)]
 
@@ -98,6 +101,20 @@ class PartTypeHistory:
 
     def list_events(self, event_type: type[E]) -> list[E]:
         return [event for event in self._events if isinstance(event, event_type)]
+
+    def list_version_skips(self) -> list[Restore | Recovery]:
+        return [event for event in self._events if isinstance(event, Restore | Recovery)]
+
+    def split_at_recoveries(self) -> list[PartTypeHistory]:
+        """Return the history up to each recovery and the end, without earlier review states."""
+        histories: list[PartTypeHistory] = []
+        events: list[PartTypeEvent] = []
+        for event in self._events:
+            if isinstance(event, Recovery):
+                histories.append(PartTypeHistory(events))
+                events = [e for e in events if not isinstance(e, ReviewState | HeldListing)]
+            events.append(event)
+        return [*histories, PartTypeHistory(events)] if histories else [self]
 
     def list_head_reads_after(self, moment: float) -> list[ManifestRead]:
         start = bisect.bisect_right(self.head_reads, moment, key=lambda read: read.started_at)

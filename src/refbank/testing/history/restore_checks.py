@@ -13,6 +13,7 @@ from refbank.testing.history.events import (
     Acknowledgement,
     ManifestRead,
     PartTypeEvent,
+    Recovery,
     Restore,
     RetractionCall,
     Score,
@@ -35,7 +36,7 @@ def _list_surviving_events(events: Sequence[PartTypeEvent], version: int) -> lis
                 return event.receipt.contribution_id in listed_ids
             case RetractionCall():  # A station may repeat a lost one.
                 return not event.is_acknowledged
-            case Restore():
+            case Restore() | Recovery():
                 return event.first_version <= version
         return isinstance(event, Submission)
 

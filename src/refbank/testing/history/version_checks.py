@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator
 
-from refbank.testing.history.events import ManifestRead, Publication, Restore, Score, Snapshot
+from refbank.testing.history.events import ManifestRead, Publication, Score, Snapshot
 from refbank.testing.history.model import PartTypeHistory, Timeline, Violation, list_versions
 
 
@@ -18,8 +18,8 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
     ]
     for event in events:
         digests[event.version].add(event.digest)
-    restores = history.list_events(Restore)
-    previous_versions = {restore.first_version: restore.backup_version for restore in restores}
+    restores = history.list_version_skips()
+    previous_versions = {restore.first_version: restore.last_version for restore in restores}
     for snapshot in history.list_events(Snapshot):
         manifest = snapshot.manifest
         digests[manifest.version].add(manifest.digest)

@@ -39,6 +39,11 @@ The node records the cluster's version beside etcd's data and compares it with `
 each start, so that an old etcd does not open newer data at all. Data from 0.2.0 has no record until
 its first verification, and relies on etcd's message.
 
+I assumed that a serving cluster knows its version. A new one reports 3.0 until its leader has asked
+every member, and under load a node recorded that. After a restart it then refused etcd 3.4 for good.
+Two of my test runs hung on this, and 400 restarts of a settled cluster did not reproduce it. A record
+below 3.4 now counts as none.
+
 Three real nodes went from 3.4.23 to 3.5.30, one at a time, and one of them back to 3.4.23 for 30 s:
 
 | Case | etcd exits | Directories discarded | Status |

@@ -84,6 +84,7 @@ def list_failures(node):
 
 
 async def test_a_failing_program_costs_no_directory(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.5)
     restart_counts = []
     monkeypatch.setattr(
         etcd_member, "compute_restart_delay_seconds", lambda n: restart_counts.append(n) or 0.01
@@ -94,6 +95,9 @@ async def test_a_failing_program_costs_no_directory(create_cluster, tmp_path, mo
         values = await cluster.write_values(node, "committed")
         members = set(map(str, await cluster.list_etcd_members(node)))
         major, minor = etcd_version.read_program_version(node.config)
+        await cluster.wait_until(
+            lambda: etcd_version.read_cluster_version(node.directory / "etcd") == (major, minor)
+        )
         version, run_etcd = f"{major}.{minor}.0", f'exec {shutil.which("etcd")} "$@"'
         for program, expected in (
             ((version, f"printf '%s' '{DOWNGRADE}'; exit 1"), "invalid downgrade"),
@@ -126,7 +130,12 @@ async def test_a_node_refuses_an_unsupported_program(create_cluster, tmp_path, v
 
 
 def test_etcd_opens_the_data_of_its_own_and_the_previous_release():
-    for program_version, cluster_version in (((3, 5), (3, 5)), ((3, 5), (3, 4)), ((3, 6), None)):
+    for program_version, cluster_version in (
+        ((3, 5), (3, 5)),
+        ((3, 5), (3, 4)),
+        ((3, 6), None),
+        ((3, 5), (3, 0)),
+    ):
         etcd_version.check_versions(program_version, cluster_version)
     for program_version in ((3, 4), (3, 7)):
         with pytest.raises(InvalidInputError, match=r"install etcd 3\.5 or 3\.6"):

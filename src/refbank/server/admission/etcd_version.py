@@ -72,7 +72,8 @@ def record_cluster_version(etcd_directory: Path, version: Version) -> None:
 
 def check_versions(program_version: Version, cluster_version: Version | None) -> None:
     """etcd opens the data of its own minor release and of the one before."""
-    if cluster_version is None:
+    # A new cluster reports 3.0 until its leader has learned every member's version.
+    if cluster_version is None or cluster_version < MIN_VERSION:
         return
     next_version = (cluster_version[0], cluster_version[1] + 1)
     if program_version not in (cluster_version, next_version):

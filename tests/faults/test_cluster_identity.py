@@ -13,8 +13,11 @@ from refbank.deployment.topology import NodeSpec
 from refbank.errors import AuthenticationError, ForeignClusterError, UnavailableError
 from refbank.files import read_checked_file, write_checked_file
 from refbank.protocol.messages import PartTypeSettings
+from refbank.server.config import read_node_config
+from refbank.server.identity.label import Label, derive_upgraded_identity, write_label
 from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
+from refbank.testing.faults.disk_faults import replace_content
 from refbank.testing.faults.identity_faults import hash_directory, reinstall_storage_nodes
 
 pytestmark = pytest.mark.timeout(900)
@@ -185,6 +188,40 @@ def test_single_file_of_another_cluster_is_refused(tmp_path, old_cluster, name):
     assert result.returncode == 1
     assert f"belongs to cluster_id={old_cluster.cluster_id}" in result.stderr
     assert path.read_bytes() == before
+
+
+def test_upgraded_cluster_compares_the_history_of_an_unlabeled_disk(tmp_path):
+    cluster = LocalCluster(
+        tmp_path / "cluster", 3, config_overrides={**OVERRIDES, "deployment_id": None}
+    )
+    directory, disks = cluster.get_data_directory(2), []
+    try:
+        for seed in (1, 2):
+            reinstall_storage_nodes(cluster, range(3))
+            for index in range(3):
+                identity = derive_upgraded_identity(
+                    read_node_config(cluster.get_config_path(index))
+                )
+                write_label(cluster.get_data_directory(index), Label(identity=identity))
+            start_nodes(cluster, range(3))
+            client = cluster.create_client()
+            publish_vectors(client, sample_vectors(seed), 1)
+            wait_until(
+                lambda: b"catalog/heads/" in (read_checked_file(directory / "catalog") or b"")
+            )
+            cluster.stop_node(2)
+            remove_identity(directory)
+            disks.append(shutil.copytree(directory, tmp_path / f"disk-{seed}"))
+        for sequence in (2, 3):
+            publish_vectors(client, sample_vectors(sequence + 1), sequence)
+        replace_content(directory, disks[0])
+        result = run_command("node", "--config", cluster.get_config_path(2))
+        assert "belongs to another cluster of release 0.2.0" in result.stderr
+        replace_content(directory, disks[1])
+        start_nodes(cluster, [2])
+        wait_until((directory / "cluster").exists)
+    finally:
+        cluster.close()
 
 
 def test_corrupt_label_is_rewritten_from_the_catalog(tmp_path):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterator
 
@@ -24,6 +25,8 @@ from refbank.server.identity.standing import IdentityReport, decide_standing
 from refbank.server.identity.survey import Survey
 
 _SURVEY_INTERVAL_SECONDS = 0.5
+# While a voter of its cluster is live, a scoring node relies mostly on that voter's surveys.
+_RELAXED_INTERVAL_SECONDS = 10.0
 _PROBLEM_LIFETIME_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
@@ -101,14 +104,22 @@ class IdentityMonitor:
         if is_unlabeled and has_quorum and own.is_voter and self._peers.list_admitted([own]):
             await self._coordinator.write_catalog({}, {})  # Any write labels the store.
 
+    def _is_survey_due(self, elapsed_seconds: float) -> bool:
+        if self._has_quorum():
+            return False
+        sees_voter = any(map(self._peers.get_state, self._catalog.list_voters()))
+        is_relaxed = sees_voter and not self._peers.member.is_voter
+        return not is_relaxed or elapsed_seconds > _RELAXED_INTERVAL_SECONDS
+
     async def wait_until_outvoted(self) -> None:
         """Return once another cluster prevails. While its own has a quorum, none can."""
-        survey = Survey(self._config)
+        survey, surveyed_at = Survey(self._config), -math.inf
         try:
             while not self.is_outvoted:
                 await asyncio.sleep(_SURVEY_INTERVAL_SECONDS)
-                if self._has_quorum():
+                if not self._is_survey_due(time.monotonic() - surveyed_at):
                     continue
+                surveyed_at = time.monotonic()
                 reports = await survey.collect_reports(
                     self._catalog.list_members(), self.create_report()
                 )

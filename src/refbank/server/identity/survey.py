@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import random
 from collections.abc import Iterable, Sequence
 
 from refbank.errors import NotFoundError, RefbankError
@@ -21,6 +22,7 @@ from refbank.server.identity.standing import IdentityReport
 
 IDENTITY_PATH = "/internal/identity"
 SURVEY_TIMEOUT_SECONDS = 2.0
+_SITE_SAMPLE_SIZE = 8  # of each survey, so that a large site's traffic grows linearly
 
 
 class _OwnClusterGuard:
@@ -99,6 +101,7 @@ class Survey:
         member, members = self._config.member, [*self._config.members, *members]
         reports = await self._request_reports((m for m in members if m.is_voter), own)
         if not reports and member.group is None:
-            site_members = (m for m in members if m.site == member.site and not m.is_voter)
-            reports = await self._request_reports(site_members, own)
+            site = list({m for m in members if m.site == member.site and not m.is_voter})
+            sample = random.sample(site, min(len(site), _SITE_SAMPLE_SIZE))
+            reports = await self._request_reports(sample, own)
         return {**reports, member.node_id: own}

@@ -109,6 +109,12 @@ def test_any_dimension_and_scale_is_screened(dimension, scale):
     assert is_held([(0, rows[0])], 1, rows[2] * 1000)
 
 
+def test_repeated_rows_do_not_narrow_the_reference():
+    mixture = Mixture("overlapping", 0)
+    rows = np.tile(mixture.sample_patches(400, 0, 0), (4, 1))
+    assert not is_held([(0, rows), (1, rows)], 2, mixture.sample_patches(2000, 2, 0))
+
+
 def test_few_or_repeated_rows_are_no_reference():
     rows = RNG(0).standard_normal((63, 16), np.float32)
     for vectors in (rows, np.zeros((500, 16), np.float32), np.tile(rows[:5], (100, 1))):

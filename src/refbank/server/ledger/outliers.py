@@ -41,8 +41,13 @@ def _compute_norms(rows: NDArray[Any]) -> NDArray[np.float64]:
     return norms
 
 
-def _count_distinct(rows: Vectors) -> int:
-    return len({row.tobytes() for row in rows})
+def _remove_duplicates(samples: list[Vectors]) -> list[Vectors]:
+    """Keep each row's first occurrence. A repeated row would make the usual distance 0."""
+    first: dict[bytes, tuple[int, int]] = {}
+    return [
+        sample[[first.setdefault(r.tobytes(), (i, j)) == (i, j) for j, r in enumerate(sample)]]
+        for i, sample in enumerate(samples)
+    ]
 
 
 def _compute_lower_median(values: Sequence[Any]) -> float:
@@ -137,8 +142,10 @@ class Reference:
         Each sample is of other stations, in ledger order, and has one vote on what is usual. So a
         faulty station does not decide that, however many rows it has.
         """
-        samples = [sample for sample in samples if _count_distinct(sample) >= _MIN_SAMPLE_ROW_COUNT]
-        if sum(map(_count_distinct, samples)) < _MIN_ROW_COUNT:
+        samples = [
+            rows for rows in _remove_duplicates(samples) if len(rows) >= _MIN_SAMPLE_ROW_COUNT
+        ]
+        if sum(map(len, samples)) < _MIN_ROW_COUNT:
             return None
         # Neighbors in the ledger are often of one image. So each sample's newer half stands in for
         # an upload: it has no part in the whitening, and is measured against the other rows.
@@ -150,7 +157,7 @@ class Reference:
             measures = _measure_rows(probes, rows[:start], rows[end:])
             votes.append([np.quantile(values, _QUANTILE) for values in measures])
         usual = Measures(*map(_compute_lower_median, zip(*votes, strict=True)))
-        # In few dimensions, or among duplicates, the distance to the nearest row is about 0.
+        # In few dimensions, the distance to the nearest row is about 0.
         usual = usual._replace(distance=max(usual.distance, 0.1 * usual.norm, 0.01))
         norms = [np.quantile(_compute_norms(sample), 0.01) for sample in samples]
         blank_norm = _BLANK_NORM_FACTOR * _compute_lower_median(norms)

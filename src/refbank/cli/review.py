@@ -84,7 +84,7 @@ def _decide_uploads(
 ) -> None:
     """Call `decide` for each (part type, contribution ID), and print what was decided.
 
-    An upload that another administrator has decided otherwise does not stop the others.
+    An upload that is decided otherwise, or too costly to merge, does not stop the others.
     """
     outcomes: list[Outcome] = []
     try:
@@ -92,7 +92,7 @@ def _decide_uploads(
             for part_type, contribution_id in progress.track(uploads, description=verb):
                 try:
                     outcomes.append(decide(part_type, contribution_id))
-                except (ConflictError, NotFoundError) as error:
+                except (ConflictError, InvalidInputError, NotFoundError) as error:
                     if len(uploads) == 1:
                         raise
                     print(f"error: {error}", file=sys.stderr)

@@ -8,6 +8,7 @@ import pytest
 from refbank import errors
 from refbank.client.station import reports
 from refbank.protocol.stations import StationReport
+from refbank.server.cluster.peers import rank_members
 
 
 def contribute_batch(line, directory_name):
@@ -49,6 +50,21 @@ def test_two_pcs_that_only_inspect_are_detected_by_the_cluster(line, monkeypatch
         assert line.list_problem_kinds() == ["shared_station_id"]
         received = line.client.list_station_reports(line.part_type)
         assert [item.report.version for item in received] == [version, version]
+
+
+def test_another_node_collects_the_reports_when_the_collector_fails(
+    private_cluster, private_line, monkeypatch
+):
+    monkeypatch.setattr(reports, "REPORT_INTERVAL_SECONDS", 0.1)
+    line, members = private_line, private_cluster.members
+    line.create_part_type()
+    with line.open_station(), line.open_station(directory_name="b"):
+        line.wait_until(lambda: line.list_problem_kinds() == ["shared_station_id"])
+        private_cluster.kill_node(
+            members.index(rank_members(members, f"reports/{line.part_type}")[0])
+        )
+        line.wait_until(lambda: line.list_problem_kinds() == ["shared_station_id"])
+        assert len(line.client.list_station_reports(line.part_type)) == 2
 
 
 def test_a_station_cannot_report_as_another(cluster, line):

@@ -17,9 +17,10 @@ from refbank.protocol.ledger import ContributionRecord
 from refbank.search import ExactIndex
 from refbank.vectors import Distances, Vectors
 
-# A patch within this share of a row's novelty is three times nearer to that row than to the bank,
-# so it shows the same thing. Unlike the filter threshold, this also works before the bank is full.
-_COPY_RADIUS_SHARE = 0.25
+# A patch within this share of a row's novelty is nearer to that row than to any other bank row.
+# Unlike the filter threshold, this also works before the bank is full.
+# journal/station-retractions.md has the error rates of other shares.
+_COPY_RADIUS_SHARE = 0.5
 
 
 def measure_novelties(

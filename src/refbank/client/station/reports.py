@@ -8,7 +8,6 @@ import secrets
 import threading
 from collections.abc import Callable
 
-from refbank.errors import RefbankError
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport
 
 logger = logging.getLogger(__name__)
@@ -55,8 +54,8 @@ class ReportSender:
                 self._is_requested = False
             try:
                 received, has_failed = self._send_report(self._session_id), False
-            except RefbankError as error:
-                logger.info("the cluster has not received the station's report: %s", error)
+            except Exception as error:  # The thread must outlive any failure of one report.
+                logger.info("the cluster has not received the station's report: %r", error)
                 has_failed = True
                 continue
             if received.has_concurrent_session and not self.has_concurrent_session:

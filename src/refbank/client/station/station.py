@@ -17,7 +17,6 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.client.station.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
 from refbank.client.station.cluster_binding import ClusterBinding
-from refbank.client.station.database import Database
 from refbank.client.station.floor import VersionFloor
 from refbank.client.station.foreign import is_id_shared
 from refbank.client.station.outbox import Outbox, OutboxEntry
@@ -26,6 +25,7 @@ from refbank.client.station.reference_set import ReferenceSet
 from refbank.client.station.remote_bank import RemoteBank
 from refbank.client.station.reports import ReportSender
 from refbank.client.station.results import HeldUpload, StationState, Verdict
+from refbank.client.station.state_directory import open_state_directory
 from refbank.client.station.synchronizer import Synchronizer, SyncLimits
 from refbank.client.sync_client import Client
 from refbank.errors import (
@@ -35,7 +35,6 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
-from refbank.files import AtomicFile, lock_directory
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
 from refbank.protocol.stations import ReceivedReport, StationReport
@@ -109,9 +108,10 @@ class Station:
         self._min_patch_count = min_patch_count
         directory = Path(state_directory).absolute()
         with contextlib.ExitStack() as stack:
-            self._open_database(stack, directory)
+            self._database = stack.enter_context(
+                open_state_directory(directory, part_type, station_id, extractor_id)
+            )
             self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
-            self._check_extractor(directory)
             properties = self._database.read_properties()
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
             self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
@@ -161,35 +161,6 @@ class Station:
         if not self._has_client_floor and self._floor.value and self._floor.value[0] > 0:
             self._bank.client.raise_floor(self.part_type, *self._floor.value)
         self._has_client_floor = True
-
-    def _check_extractor(self, directory: Path) -> None:
-        """Features of two extractors are not comparable. Unlabeled state adopts the given ID."""
-        extractor_id = self._bank.extractor_id
-        if (stored_id := self._database.read_properties().extractor_id) == extractor_id:
-            return
-        has_features = (
-            self._reference_set.list_batch_ids() or (directory / CALIBRATION_FILE_NAME).exists()
-        )
-        if stored_id is not None and has_features:
-            raise ConflictError(
-                f"state_directory={directory} holds features of extractor_id={stored_id!r}, not "
-                f"{extractor_id!r}; pass that extractor_id, or use a new state_directory"
-            )
-        with self._database.update_properties() as properties:
-            properties.extractor_id = extractor_id
-
-    def _open_database(self, stack: contextlib.ExitStack, directory: Path) -> None:
-        stack.enter_context(lock_directory(directory, "Station"))
-        self._database = Database(directory / "station.sqlite", self.part_type, self.station_id)
-        stack.callback(self._database.close)
-        properties = self._database.read_properties()
-        if (properties.part_type, properties.station_id) != (self.part_type, self.station_id):
-            raise ConflictError(
-                f"state_directory={directory} belongs to part_type={properties.part_type!r} and "
-                f"station_id={properties.station_id!r}"
-            )
-        for path in directory.glob(f"*{AtomicFile.SUFFIX}"):
-            path.unlink()
 
     def __enter__(self) -> Self:
         return self

@@ -1,0 +1,18 @@
+"""The certificate of a bank that holds an imported file."""
+
+import numpy as np
+import pytest
+
+
+@pytest.mark.parametrize("options", [(), ("--residual-radius", "50")])
+def test_raw_patch_factor_is_unknown_unless_the_import_states_its_radius(
+    admin_cli, admin_client, tmp_path, options
+):
+    name, path = f"imported-{len(options)}", tmp_path / "coreset.npy"
+    admin_client.create_part_type(name, dimension=8, capacity=20)
+    np.save(path, np.random.default_rng(0).normal(size=(20, 8)))
+    admin_cli.read_json("contribute", name, str(path), *options)
+    manifest = admin_client.get_manifest(name)
+    assert manifest.certified_factor == 1
+    expected = pytest.approx(2 * 50 / manifest.separation) if options else None
+    assert manifest.raw_patch_factor == expected

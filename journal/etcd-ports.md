@@ -39,12 +39,16 @@ The same namespace, with bundles that 0.2.0 wrote, upgraded one node at a time:
 | All upgraded | Yes | Nothing |
 | All upgraded, first voter stopped | Yes | The stopped node, and the lost redundancy |
 
-## A wrong guess
+## Wrong guesses
 
 The proxy first refused with status 403. etcd's peer transport takes 403 for "this member has been
 removed", and the refused etcd exited with status 0. A test of an isolated member passed anyway. It
 showed only when that test failed for the wrong reason with its rule disabled. The status is now 401,
 and the test asserts that the refused processes survive.
+
+I took a separate proxy process to be independent of its node. But it asked the node about each new
+connection, and a restarted peer asked the node for its key, so the etcd of a paused node formed no
+new link. The proxy now falls back on its previous answer, and the peer on a handshake with the proxy.
 
 ## Reporting links
 

@@ -115,6 +115,19 @@ def test_etcd_shares_the_process_group_and_dies_with_the_node(tmp_path):
         wait_until(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
 
 
+def test_etcd_of_a_paused_node_links_to_a_restarted_peer(tmp_path):
+    with LocalCluster(tmp_path, 3, "etcd") as cluster:
+        wait_until_admitted(cluster.create_client())
+        os.kill(cluster.get_process_id(0), signal.SIGSTOP)  # Its etcd keeps running.
+        cluster.kill_node(1)
+        cluster.start_node(1)
+        wait_until(lambda: cluster.get_log_path(1).read_text().count("node is admitted") > 1)
+        # node-1 now commits only through the paused node's etcd.
+        cluster.kill_node(2)
+        with Client(cluster.endpoints[1:2], cluster.admin_token) as client:
+            wait_until(lambda: client.get_status(timeout_seconds=120).has_quorum)
+
+
 def test_cluster_recovers_once_its_disks_accept_writes_again(tmp_path):
     def limit_file_size(byte_count):
         for index in range(3):

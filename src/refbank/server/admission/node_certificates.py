@@ -48,7 +48,7 @@ class NodeCertificates:
         self._config, self._transport, self._get_members = config, transport, get_members
         self._own_digests = {_read_key_digest(config.certificate)}
         self._digests = {config.node_id: self._own_digests}  # by node ID
-        self._ids_without_tls: set[str] = set()  # see _look_up_old_node
+        self._ids_without_tls: set[str] = set()  # see _look_up_node
         self._lookups = SingleFlight()
         self._last_refused_digest = ""
 
@@ -58,36 +58,40 @@ class NodeCertificates:
             self._own_digests.add(_read_key_digest(self._config.certificate))
         return web.Response(body=msgspec.json.encode(self._own_digests))
 
-    async def _look_up_old_node(self, member: Member) -> None:
-        """Read the key of a node of release 0.2.0 from a TLS handshake with it.
-
-        In a loopback cluster without HTTPS it may have no TLS port. Until it is upgraded, it is
-        then also recognized by the common name that `cluster init` wrote.
-        """
-        has_https = member.url.startswith("https:")
-        if not has_https:
-            self._ids_without_tls.add(member.node_id)
-        if (url := member.url if has_https else member.etcd_peer_url) is not None:
-            parts, context = urlsplit(url), create_ssl_context(self._config)
+    async def _read_served_key(self, node_id: str, url: str) -> None:
+        parts, context = urlsplit(url), create_ssl_context(self._config)
+        async with asyncio.timeout(_LOOKUP_TIMEOUT_SECONDS):
             _, writer = await asyncio.open_connection(parts.hostname, parts.port, ssl=context)
-            with contextlib.closing(writer):
-                encoded = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            certificate = x509.load_der_x509_certificate(encoded)
-            self._digests[member.node_id] = {_compute_key_digest(certificate)}
+        with contextlib.closing(writer):
+            encoded = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        digest = _compute_key_digest(x509.load_der_x509_certificate(encoded))
+        self._digests.setdefault(node_id, set()).add(digest)
 
     async def _look_up_node(self, member: Member) -> None:
+        """Ask `member` for its keys, or else read one from a TLS handshake with it."""
         self._ids_without_tls.discard(member.node_id)
-        with contextlib.suppress(RefbankError, OSError):
-            try:
-                self._digests[member.node_id] = await self._transport.request_json(
-                    member.url,
-                    "GET",
-                    KEY_DIGESTS_PATH,
-                    set[str],
-                    timeout_seconds=_LOOKUP_TIMEOUT_SECONDS,
-                )
-            except NotFoundError:
-                await asyncio.wait_for(self._look_up_old_node(member), _LOOKUP_TIMEOUT_SECONDS)
+        url = member.etcd_peer_url  # It is served even while the node's process is paused.
+        try:
+            self._digests[member.node_id] = await self._transport.request_json(
+                member.url,
+                "GET",
+                KEY_DIGESTS_PATH,
+                set[str],
+                timeout_seconds=_LOOKUP_TIMEOUT_SECONDS,
+            )
+            return
+        except NotFoundError:  # The node runs release 0.2.0.
+            if member.url.startswith("https:"):
+                url = member.url
+            else:
+                # In a loopback cluster it may have no TLS port. Until it is upgraded, it is also
+                # recognized by the common name that `cluster init` wrote.
+                self._ids_without_tls.add(member.node_id)
+        except RefbankError as error:
+            logger.debug("node %s did not report its keys: %s", member.node_id, error)
+        if url is not None:
+            with contextlib.suppress(OSError):
+                await self._read_served_key(member.node_id, url)
 
     def _is_known_key(self, digest: str) -> bool:
         return any(digest in digests for digests in self._digests.values())

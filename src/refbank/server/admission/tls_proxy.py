@@ -28,6 +28,7 @@ _REFUSAL = b"HTTP/1.1 401 Unauthorized\r\nConnection: close\r\nContent-Length: %
     _REFUSAL_BODY,
 )
 _REFUSAL_TIMEOUT_SECONDS = 1.0
+_PARENT_TIMEOUT_SECONDS = 0.2
 
 
 def create_server_context(
@@ -96,10 +97,18 @@ async def _run_script(host: str, port: str, socket_path: str, *tls_paths: str) -
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(answers), sys.stdin)
     pending: dict[int, asyncio.Future[bool]] = {}
 
-    def ask_parent(certificate: bytes) -> asyncio.Future[bool]:
+    last_answers: dict[bytes, bool] = {}
+
+    async def ask_parent(certificate: bytes) -> bool:
+        """Use the previous answer while the parent is paused or busy."""
         request_id = next(request_ids)
+        pending[request_id] = answer = loop.create_future()
         print(request_id, certificate.hex(), flush=True)
-        return pending.setdefault(request_id, loop.create_future())
+        timeout_seconds = _PARENT_TIMEOUT_SECONDS if last_answers.get(certificate) else None
+        await asyncio.wait([answer], timeout=timeout_seconds)
+        if answer.done():
+            last_answers[certificate] = answer.result()
+        return last_answers[certificate]
 
     context = create_server_context(*tls_paths)
     async with open_tls_proxy(host, int(port), socket_path, context, ask_parent):

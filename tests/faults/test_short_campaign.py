@@ -87,6 +87,12 @@ class TestStationsOnSqlite:
         assert_promises_hold(tmp_path, options, fault_names)
 
 
+class TestLostSqliteFile:
+    def test_promises_hold(self, tmp_path):
+        options = RunOptions(seed=10, metadata="sqlite", node_count=3)
+        assert_promises_hold(tmp_path, options, ["restore_sqlite_file", "lose_sqlite_file"])
+
+
 class TestFaultyStation:
     def test_promises_hold(self, tmp_path):
         fault_names = [

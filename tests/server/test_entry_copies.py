@@ -1,20 +1,25 @@
 """The rules by which a node keeps, deletes and combines copies of ledger entries."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from refbank.banks.history import create_table
+from refbank.banks.store import PartTypeStore
 from refbank.deployment.recovered_tails import RecoveredTails, order_entries
 from refbank.errors import UnavailableError
 from refbank.protocol.ledger import Contribution, LedgerEntry, Receipt, Retraction
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.ledger.tail import Tail
+from refbank.storage.metadata import TransactionResult
 from refbank.storage.sqlite_store import SqliteStore
 
 
@@ -87,3 +92,30 @@ def test_store_that_lacks_a_known_catalog_change_takes_no_other(tmp_path):
         await asyncio.gather(current.close(), old.close())
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("head_version", "can_save", "is_kept"), [(2, True, False), (1, True, True), (2, False, True)]
+)
+def test_copy_stays_until_the_saved_catalog_has_its_version(
+    tmp_path, head_version, can_save, is_kept
+):
+    store, contribution = PartTypeStore(tmp_path), create_contribution("c")
+    entry = LedgerEntry(contribution=contribution, first_vector_id=0)
+    store.history.get_table = lambda: create_table([entry], 2)
+    store.history.path.touch()
+    catalog = SimpleNamespace(
+        heads={"a": SimpleNamespace(version=head_version)},
+        save_catalog=AsyncMock(side_effect=None if can_save else OSError("the disk is full")),
+    )
+    transact = AsyncMock(return_value=TransactionResult(True, 1, {}))
+    coordinator = SimpleNamespace(
+        catalog=catalog, peers=None, store=SimpleNamespace(transact=transact)
+    )
+    archive = Archive("a", store, coordinator, None)
+    archive.version = 2
+    archive.copies.write_entries([contribution])
+    with contextlib.suppress(OSError):
+        asyncio.run(archive.reconcile_copies())
+    assert archive.copies.list_entries() == [contribution] * is_kept
+    assert archive.orphans == []

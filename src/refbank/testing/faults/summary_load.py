@@ -158,7 +158,8 @@ class SummaryLoad:
         client = self._node_clients[int(rng.integers(len(self._node_clients)))]
         part_type = PART_TYPES[rng.integers(len(PART_TYPES))]
         floor, version = self._client.get_floor(part_type.name), None
-        if floor is not None and rng.random() < 0.25:
+        # After a recovery, the first version exists only once the bank is published again.
+        if floor is not None and floor[0] >= self._first_version and rng.random() < 0.25:
             version = max(self._first_version, floor[0] - int(rng.choice([0, 1, 2, 20])))
         patches = self._create_patches(rng, part_type)
         client.score_patches(part_type.name, patches, version=version, timeout_seconds=2.0)

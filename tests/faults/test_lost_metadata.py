@@ -1,0 +1,367 @@
+"""Acknowledged data outlives the metadata store, on complete node processes."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+
+from refbank import Client
+from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.server.ledger.entry_copies import read_all_copies
+from refbank.testing import LocalCluster
+
+pytestmark = pytest.mark.timeout(900)
+
+TIMEOUT_SECONDS = 240
+LIMIT = {"timeout_seconds": TIMEOUT_SECONDS}
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.1)
+    return result
+
+
+def run_command(*arguments, expected_error=None):
+    command = [sys.executable, "-m", "refbank", *map(str, arguments), "--json"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == (1 if expected_error else 0), result.stderr
+    assert (expected_error or "") in result.stderr
+    return None if expected_error else json.loads(result.stdout)
+
+
+def recover_cluster(cluster, index):
+    return run_command("cluster", "recover", "--yes", "-c", cluster.get_config_path(index))
+
+
+def create_vectors(seed):
+    return np.random.default_rng(seed).normal(size=(100, 4)).astype("f4")
+
+
+def submit_vectors(client, seed, sequence=None, name="a"):
+    options = {"station_id": "s", "sequence": sequence or seed, "skip_review": True, **LIMIT}
+    return client.submit_contribution(name, create_vectors(seed), **options)
+
+
+def publish_vectors(client, seed, sequence=None, name="a"):
+    client.create_part_type(name, dimension=4, capacity=5000, **LIMIT)
+    receipt = submit_vectors(client, seed, sequence, name)
+    client.wait_until_published(receipt, **LIMIT)
+    return receipt
+
+
+def check_bank(client, seeds, name="a", version=None):
+    expected = {bytes(row) for seed in seeds for row in create_vectors(seed)}
+    assert set(map(bytes, client.export_vectors(name, version, **LIMIT))) == expected
+
+
+def is_published(client, receipt):
+    return client.get_contribution("a", receipt.contribution_id, **LIMIT).version is not None
+
+
+def list_problems(client, kind):
+    return [p for p in client.get_status(**LIMIT).problems if p.kind == kind]
+
+
+def wait_until_admitted(client):
+    wait_until(lambda: all(node.admitted for node in client.get_status(**LIMIT).nodes))
+
+
+def wait_until_stored(cluster, indices, name, version):
+    """Wait until the nodes have indexed `version`, and have deleted their copies."""
+    for index in indices:
+        with Client([cluster.endpoints[index]], cluster.admin_token) as client:
+            client.get_manifest(name, version, **LIMIT)
+        directory = cluster.get_data_directory(index)
+        wait_until(lambda: name in read_all_copies(directory).initialized_names)  # noqa: B023
+        wait_until(lambda: not read_all_copies(directory).entries[name])  # noqa: B023
+
+
+def kill_nodes(cluster, indices=(0, 1, 2)):
+    for index in indices:
+        cluster.kill_node(index)
+
+
+def start_nodes(cluster, indices=(0, 1, 2)):
+    for index in indices:
+        cluster.start_node(index)
+
+
+@pytest.fixture
+def open_cluster(tmp_path):
+    """Nodes of the returned cluster merge nothing while the file `no-merges` exists."""
+    wrapper = tmp_path / "wrapper" / "sitecustomize.py"
+    wrapper.parent.mkdir()
+    wrapper.write_text(
+        "import os, sys\n"
+        "if 'node' in sys.orig_argv:\n"
+        "    from refbank.server.merging.leases import Lease\n"
+        "    acquire = Lease.acquire\n"
+        "    async def acquire_unless_blocked(*arguments):\n"
+        f"        is_blocked = os.path.exists({str(tmp_path / 'no-merges')!r})\n"
+        "        return not is_blocked and await acquire(*arguments)\n"
+        "    Lease.acquire = acquire_unless_blocked\n"
+    )
+    search_path = os.pathsep.join(filter(None, [str(wrapper.parent), os.getenv("PYTHONPATH")]))
+    environment = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path), "PYTHONPATH": search_path}
+    return lambda metadata: LocalCluster(tmp_path / "cluster", 3, metadata, environment=environment)
+
+
+def is_listening(cluster, index):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", urlsplit(cluster.endpoints[index]).port)) == 0
+
+
+def delete_store(cluster):
+    for path in cluster.directory.path.glob("metadata.sqlite*"):
+        path.unlink()
+    for index in range(cluster.node_count):
+        shutil.rmtree(cluster.get_data_directory(index) / "etcd", ignore_errors=True)
+
+
+def submit_and_crash(cluster, armed_path, seed, sequence):
+    """Kill node 1 at a failpoint of an upload, and start it again."""
+    armed_path.touch()
+    with Client([cluster.endpoints[1]], cluster.admin_token) as client:
+        while armed_path.exists():
+            with pytest.raises(UnavailableError):
+                options = {"sequence": sequence, "skip_review": True, "timeout_seconds": 1}
+                client.submit_contribution("a", create_vectors(seed), station_id="s", **options)
+    wait_until(lambda: not cluster.is_node_running(1))
+    cluster.start_node(1)
+
+
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+def test_recovery_without_a_store_publishes_exactly_what_was_acknowledged(
+    open_cluster, tmp_path, metadata
+):
+    """Node 0 missed all of it, and node 1 loses its disk, so only node 2 has the copies."""
+    with open_cluster(metadata) as cluster:
+        client = cluster.create_client()
+        published = [publish_vectors(client, seed) for seed in (1, 2)]
+        wait_until_stored(cluster, range(3), "a", 2)
+        (tmp_path / "no-merges").touch()
+        submit_and_crash(cluster, tmp_path / "ingest-after-replication.kill", seed=30, sequence=3)
+        # The resend of this upload finds it in the tail, without a copy on any node.
+        submit_and_crash(cluster, tmp_path / "ingest-after-ledger-commit.kill", seed=3, sequence=3)
+        wait_until_admitted(client)
+        cluster.kill_node(0)
+        pending = [submit_vectors(client, seed) for seed in (3, 4, 5)]
+        with pytest.raises(HeldForReviewError):
+            far_vectors = 1000 * create_vectors(6)
+            client.submit_contribution("a", far_vectors, station_id="s", sequence=6, **LIMIT)
+        retracted = [
+            client.retract_contribution("a", receipt.contribution_id, reason="defect", **LIMIT)
+            for receipt in (published[1], pending[1])
+        ]
+        kill_nodes(cluster)
+        delete_store(cluster)
+        shutil.rmtree(cluster.get_data_directory(1))
+        if metadata == "etcd":
+            cluster.start_node(2)
+            wait_until(lambda: is_listening(cluster, 2))
+
+        report = recover_cluster(cluster, 0)
+        assert report["recovered_contribution_ids"] == [r.contribution_id for r in pending]
+        assert report["recovered_retraction_ids"] == [r.receipt.contribution_id for r in retracted]
+        assert report["unread_node_ids"] == ["node-1"] and not report["has_old_store"]
+        assert report["dropped_contribution_ids"] == report["incomplete_part_types"] == []
+        (tmp_path / "no-merges").unlink()
+        start_nodes(cluster)
+        assert client.wait_until_published(pending[0], **LIMIT) == report["epoch"]
+        check_bank(client, [1, 3, 5], version=report["epoch"])
+        records = client.list_contributions("a")
+        assert [record.receipt for record in records] == [*published, *pending]
+        assert [r.retraction for r in records if r.retraction] == [r.retraction for r in retracted]
+        assert submit_vectors(client, 3) == pending[0]
+        with pytest.raises(ConflictError):
+            submit_vectors(client, 30, sequence=3)
+        wait_until_admitted(client)
+        assert client.list_orphans() == []
+        wait_until_stored(cluster, range(3), "a", report["epoch"])
+
+
+def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
+    with open_cluster("sqlite") as cluster:
+        client = cluster.create_client()
+        publish_vectors(client, 1)
+        wait_until_stored(cluster, range(3), "a", 1)
+        (tmp_path / "no-merges").touch()
+        cluster.kill_node(1)
+        receipt = submit_vectors(client, 2)
+        client.retract_contribution("a", receipt.contribution_id, reason="defect", **LIMIT)
+        kill_nodes(cluster)
+        delete_store(cluster)
+        directory = cluster.get_data_directory(0)
+        blob = read_all_copies(directory).entries["a"][0].blob
+        (directory / "part-types" / "a" / "blobs" / blob).write_bytes(b"corrupt")
+        for index in (1, 2):
+            shutil.rmtree(cluster.get_data_directory(index))
+
+        report = recover_cluster(cluster, 0)
+        assert report["recovered_contribution_ids"] == report["recovered_retraction_ids"] == []
+        assert report["dropped_contribution_ids"] == [receipt.contribution_id]
+        assert report["dropped_retraction_ids"] == [receipt.contribution_id]
+        assert report["unread_node_ids"] == ["node-1", "node-2"]
+        assert report["incomplete_part_types"] == ["a"]
+        start_nodes(cluster)
+        options = ["-c", cluster.client_config_path]
+        wait_until_admitted(client)
+        run_command("orphans", "restore", "a", *options, expected_error="no intact vectors")
+        assert len(run_command("orphans", "discard", "a", "--yes", *options)) == 1
+        assert client.list_orphans() == []
+
+
+def test_returning_node_keeps_and_reports_what_the_cluster_lacks(open_cluster, tmp_path):
+    """Node 2 is down during the recovery. It has a lost version, part type and tail."""
+    with open_cluster("etcd") as cluster:
+        client, options = cluster.create_client(), ["-c", cluster.client_config_path]
+        first = publish_vectors(client, 1)
+        publish_vectors(client, 2)
+        wait_until_stored(cluster, range(3), "a", 2)
+        cluster.stop_node(0)
+        lost = {seed: publish_vectors(client, seed) for seed in (3, 4, 5)}
+        other = publish_vectors(client, 9, name="b")
+        wait_until_stored(cluster, [2], "a", 5)
+        wait_until_stored(cluster, [2], "b", 1)
+        (tmp_path / "no-merges").touch()
+        lost[6] = submit_vectors(client, 6)
+        for receipt in (first, lost[4]):
+            client.retract_contribution("a", receipt.contribution_id, reason="defect", **LIMIT)
+        kill_nodes(cluster)
+        shutil.rmtree(cluster.get_data_directory(1))
+        assert recover_cluster(cluster, 0)["incomplete_part_types"] == ["a"]
+        (tmp_path / "no-merges").unlink()
+        start_nodes(cluster, [0, 1])
+        client = cluster.create_client()
+        publish_vectors(client, 30, sequence=3)
+
+        cluster.start_node(2)
+        wait_until_admitted(client)
+        wait_until(lambda: len(list_problems(client, "orphaned_data")) == 2)
+        assert "that the cluster lacks" in cluster.get_log_path(2).read_text()
+        request = urllib.request.Request(
+            cluster.endpoints[0] + "/metrics",
+            headers={"Authorization": f"Bearer {cluster.admin_token}"},
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            assert b'refbank_problem{kind="orphaned_data",subject="a"} 1' in response.read()
+        # Garbage collection has run after these versions once it has deleted an unused blob.
+        blob_directory = cluster.get_data_directory(2) / "part-types" / "a" / "blobs"
+        (garbage_path := blob_directory / ("0" * 64)).touch()
+        seeds = [2, 30]
+        while garbage_path.exists():
+            seeds.append(publish_vectors(client, 100 + len(seeds)).sequence)
+
+        listed = run_command("orphans", "list", *options)
+        assert [item["contribution_id"] for item in listed] == [
+            receipt.contribution_id for receipt in (first, *lost.values(), other)
+        ]
+        run_command("orphans", "discard", "a", "typo", *options, expected_error="no orphans with")
+        run_command("orphans", "discard", "a", lost[5].contribution_id, "--yes", *options)
+        run_command("orphans", "restore", "a", *options)
+        run_command("orphans", "restore", "b", *options, expected_error="does not exist")
+        client.create_part_type("b", dimension=4, capacity=5000)
+        run_command("orphans", "restore", "b", *options)
+        assert client.list_orphans() == list_problems(client, "orphaned_data") == []
+
+        cluster.kill_node(2)
+        for receipt in (lost[6], other):
+            client.wait_until_published(receipt, **LIMIT)
+        check_bank(client, [*seeds, 3, 6])
+        check_bank(client, [9], "b")
+        assert submit_vectors(client, 3) == lost[3]
+        record = client.get_contribution("a", lost[4].contribution_id)
+        assert record.version == record.retracted_version
+        with pytest.raises(NotFoundError):
+            client.get_contribution("a", lost[5].contribution_id)
+        run_command("verify", "a", *options)
+
+
+def test_recovery_reads_an_etcd_whose_database_is_ahead_of_its_log(open_cluster, tmp_path):
+    """etcd applies entries before it has synced them to its log, so a crash can leave this."""
+    with open_cluster("etcd") as cluster:
+        client = cluster.create_client()
+        publish_vectors(client, 1)
+        wait_until_admitted(client)
+        log_directory = cluster.get_data_directory(0) / "etcd" / "member" / "wal"
+        cluster.stop_node(0)
+        shutil.copytree(log_directory, tmp_path / "wal")
+        cluster.start_node(0)
+        credentials = [
+            client.create_credential("reader", f"reader-{index}", **LIMIT).credential
+            for index in range(100)
+        ]
+        publish_vectors(client, 2)
+        wait_until_admitted(client)
+        wait_until_stored(cluster, [0], "a", 2)
+        cluster.stop_node(0)
+        shutil.rmtree(log_directory)
+        (tmp_path / "wal").rename(log_directory)
+        kill_nodes(cluster)
+        for index in (1, 2):
+            shutil.rmtree(cluster.get_data_directory(index))
+
+        assert recover_cluster(cluster, 0)["has_old_store"]
+        start_nodes(cluster)
+        assert client.list_credentials(**LIMIT) == credentials
+        publish_vectors(client, 3)
+        check_bank(client, [1, 2, 3])
+
+
+@pytest.mark.parametrize("reuses_numbers", [False, True])
+def test_majority_of_old_etcd_disks_loses_nothing_that_a_returning_node_has(
+    open_cluster, tmp_path, reuses_numbers
+):
+    """Nodes 0 and 1 cannot know that node 1's disk is old until node 2 returns."""
+    with open_cluster("etcd") as cluster:
+        client = cluster.create_client()
+        publish_vectors(client, 1)
+        wait_until_admitted(client)
+        wait_until_stored(cluster, range(3), "a", 1)
+        kill_nodes(cluster)
+        shutil.copytree(cluster.get_data_directory(1), tmp_path / "snapshot")
+        start_nodes(cluster, [1, 2])
+        lost = publish_vectors(client, 2)
+        wait_until_stored(cluster, [2], "a", 2)
+        kill_nodes(cluster)
+        shutil.rmtree(cluster.get_data_directory(1))
+        (tmp_path / "snapshot").rename(cluster.get_data_directory(1))
+        start_nodes(cluster, [0, 1])
+        client, seeds = cluster.create_client(), [1, 2]
+        if reuses_numbers:
+            seeds += [publish_vectors(client, seed).sequence for seed in range(3, 9)]
+        client.get_manifest("a", **LIMIT)
+
+        cluster.start_node(2)
+        if reuses_numbers:
+            wait_until(lambda: list_problems(client, "orphaned_data"))
+            client.restore_orphans("a", [lost.contribution_id], **LIMIT)
+        else:
+            wait_until(lambda: client.get_status(**LIMIT).part_types[0].version == 2)
+            wait_until_admitted(client)
+            pending = submit_vectors(client, 3)
+            seeds.append(3)
+            # etcd may instead adopt the log of node 2, and then nothing was lost.
+            wait_until(
+                lambda: list_problems(client, "metadata_outdated") or is_published(client, pending)
+            )
+            if not is_published(client, pending):
+                kill_nodes(cluster, [0, 1])
+                assert recover_cluster(cluster, 0)["versions"] == {"a": 2}
+                start_nodes(cluster)
+            assert client.wait_until_published(pending, **LIMIT) > 2
+        client.wait_until_published(lost, **LIMIT)
+        check_bank(client, seeds)
+        run_command("verify", "a", "-c", cluster.client_config_path)

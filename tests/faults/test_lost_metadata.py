@@ -1,5 +1,6 @@
 """Acknowledged data outlives the metadata store, on complete node processes."""
 
+import functools
 import json
 import os
 import shutil
@@ -17,7 +18,7 @@ from refbank import Client
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.server.ledger.entry_copies import read_all_copies
-from refbank.testing import LocalCluster
+from refbank.testing import LocalCluster, NodeSpec
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -115,7 +116,7 @@ def open_cluster(tmp_path):
     )
     search_path = os.pathsep.join(filter(None, [str(wrapper.parent), os.getenv("PYTHONPATH")]))
     environment = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path), "PYTHONPATH": search_path}
-    return lambda metadata: LocalCluster(tmp_path / "cluster", 3, metadata, environment=environment)
+    return functools.partial(LocalCluster, tmp_path / "cluster", 3, environment=environment)
 
 
 def is_listening(cluster, index):
@@ -190,6 +191,36 @@ def test_recovery_without_a_store_publishes_exactly_what_was_acknowledged(
         wait_until_admitted(client)
         assert client.list_orphans() == []
         wait_until_stored(cluster, range(3), "a", report["epoch"])
+
+
+def test_recovery_includes_the_tail_of_another_storage_group(open_cluster, tmp_path):
+    nodes = [NodeSpec(voting=True), NodeSpec(voting=False, group="other")]
+    with open_cluster("sqlite", nodes=nodes) as cluster:
+        client = cluster.create_client()
+        for name in "ab":
+            publish_vectors(client, 1, name=name)
+        assert {part_type.group for part_type in client.list_part_types()} == {"main", "other"}
+        (tmp_path / "no-merges").touch()
+        receipts = [submit_vectors(client, 2, name=name) for name in "ab"]
+        kill_nodes(cluster, [0, 1])
+        delete_store(cluster)
+        cluster.start_node(0)
+        cluster.wait_until_ready([0])
+        wait_until(lambda: list_problems(client, "metadata_outdated"))
+        with (
+            Client(cluster.endpoints[:1], cluster.admin_token) as node_client,
+            pytest.raises(UnavailableError, match=r"does not exist.*cluster recover"),
+        ):
+            node_client.create_part_type("c", dimension=4, timeout_seconds=5)
+        cluster.kill_node(0)
+
+        report = recover_cluster(cluster, 0)
+        assert report["recovered_contribution_ids"] == [r.contribution_id for r in receipts]
+        (tmp_path / "no-merges").unlink()
+        start_nodes(cluster, [0, 1])
+        for receipt in receipts:
+            assert client.wait_until_published(receipt, **LIMIT) == report["epoch"]
+            check_bank(client, [1, 2], receipt.part_type)
 
 
 def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):

@@ -62,6 +62,7 @@ class Coordinator:
             admitted_count += await check
             if 2 * admitted_count > len(voters):
                 return
+        await self.store.read_cached([])  # An outdated file is the cause, and its error says so.
         raise UnavailableError(f"no quorum: {admitted_count} of {len(voters)} voting nodes are up")
 
     def list_problems(self) -> list[Problem]:

@@ -53,6 +53,9 @@ heads are in the cluster's history. The first start after the upgrade checks bot
 - The restored cluster keeps the ID that it chose at its start, so no storage disk is relabeled.
 - Siblings have no ancestry between them. They are ordered by the time of the restore, on which the
   version numbers already depend.
+- A client that only scores keeps its route's endpoint, to save TLS handshakes, so it stayed with an
+  isolated old node indefinitely. A route now says whether its node sees a quorum. Without one, each
+  refresh asks a random endpoint.
 - A client names its cluster in each request. Checking only the response would be too late for a write.
   Each store write is likewise conditional on the ID, because an old node's etcd client fails over to
   the new cluster's members.

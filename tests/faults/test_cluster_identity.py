@@ -305,7 +305,9 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
     assert [a.cluster_id for a in identity.ancestors] == [cluster_ids[2], cluster_ids[0]]
 
 
-def test_client_that_met_the_restored_cluster_refuses_an_isolated_scoring_node(tmp_path):
+def test_scoring_client_finds_the_restored_cluster_and_then_refuses_an_isolated_scoring_node(
+    tmp_path,
+):
     """The plant's node cannot reach the restored cluster, which has another address."""
     with LocalCluster(tmp_path / "old", nodes=PLANT_NODES, config_overrides=OVERRIDES) as old:
         receipt = fill_plant_cluster(old)
@@ -321,7 +323,7 @@ def test_client_that_met_the_restored_cluster_refuses_an_isolated_scoring_node(t
             with new, Client(new.endpoints, old.admin_token) as admin:
                 run_on_cluster(new, "restore", tmp_path / "backup")
                 version = retract_defect(admin, receipt)
-                assert client.get_manifest("panel").version == version
+                wait_until(lambda: client.score_patches("panel", DEFECT).version == version)
                 for _ in range(20):
                     assert client.score_patches("panel", DEFECT).version == version
             with pytest.raises(UnavailableError):

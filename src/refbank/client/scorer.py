@@ -82,7 +82,10 @@ class Scorer:
     async def _refresh_route(self) -> None:
         self._refreshed_at = time.monotonic()
         connection, path = self._connection, format_path(self._part_type, "route")
-        if (
+        if self._route is not None and not self._route.has_quorum:
+            # A node that is cut off cannot know of newer versions or a restore; another may.
+            self._route_url = random.choice(connection.endpoints)
+        elif (
             self._route_url is None
             or connection.health.is_unreachable(self._route_url)
             or random.random() < _ROUTE_URL_CHANGE_PROBABILITY

@@ -89,6 +89,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     digest: str
     replicas: tuple[Replica, ...]
+    has_quorum: bool = False  # the answering node sees one, so no restore has replaced its cluster
 
 
 class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

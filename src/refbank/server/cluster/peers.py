@@ -131,6 +131,11 @@ class Peers:
     def list_admitted(self, members: Iterable[Member]) -> list[Member]:
         return [m for m in members if (state := self.get_state(m)) and state.admitted]
 
+    def has_quorum(self) -> bool:
+        """Return whether a majority of the voters is live and admitted."""
+        voters = self._catalog.list_voters()
+        return 2 * len(self.list_admitted(voters)) > len(voters)
+
     def list_writable(self, members: Iterable[Member]) -> list[Member]:
         """Return the admitted `members` whose disks accept writes."""
         return [m for m in members if (s := self.get_state(m)) and s.admitted and s.can_write]

@@ -52,15 +52,11 @@ class IdentityMonitor:
     def format_header(self) -> str:
         return encode_identity(self.get_identity())
 
-    def _has_quorum(self) -> bool:
-        voters = self._catalog.list_voters()
-        return 2 * len(self._peers.list_admitted(voters)) > len(voters)
-
     def create_report(self) -> IdentityReport:
         return IdentityReport(
             identity=self.get_identity(),
             is_provisional=self._is_provisional,
-            has_quorum=self._has_quorum(),
+            has_quorum=self._peers.has_quorum(),
             epoch=self._catalog.position[0],
         )
 
@@ -82,15 +78,16 @@ class IdentityMonitor:
             member = self._catalog.members.get(node_id)
             is_recent = time.monotonic() - called_at < _PROBLEM_LIFETIME_SECONDS
             if is_recent and member is not None and self._peers.get_state(member) is None:
+                advice = "restart it" if cluster_id else "upgrade it, or restart it"
                 message = (
                     f"its disk belongs to {format_cluster_id(cluster_id)}, not to cluster_id="
-                    f"{self._identity.cluster_id}; restart it with an empty data directory"
+                    f"{self._identity.cluster_id}; {advice} with an empty data directory"
                 )
                 yield Problem("foreign_node", node_id, message)
 
     async def update_labels(self) -> None:
         """Keep the disk's label current, and label the store of an upgraded cluster."""
-        has_quorum = self._has_quorum()
+        has_quorum = self._peers.has_quorum()
         label = Label(
             deployment_id=self._config.deployment_id,
             identity=self.get_identity(),
@@ -105,7 +102,7 @@ class IdentityMonitor:
             await self._coordinator.write_catalog({}, {})  # Any write labels the store.
 
     def _is_survey_due(self, elapsed_seconds: float) -> bool:
-        if self._has_quorum():
+        if self._peers.has_quorum():
             return False
         sees_voter = any(map(self._peers.get_state, self._catalog.list_voters()))
         is_relaxed = sees_voter and not self._peers.member.is_voter

@@ -165,7 +165,11 @@ class Placement:
         part_type, head = self._catalog.part_types[name], self._catalog.heads[name]
         replicas = self.list_replicas(name)
         return Route(
-            part_type=part_type, version=head.version, digest=head.digest, replicas=replicas
+            part_type=part_type,
+            version=head.version,
+            digest=head.digest,
+            replicas=replicas,
+            has_quorum=self._peers.has_quorum(),
         )
 
     async def stage_version(self, draft: Manifest) -> None:

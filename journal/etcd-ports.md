@@ -39,6 +39,14 @@ The same namespace, with bundles that 0.2.0 wrote, upgraded one node at a time:
 | All upgraded | Yes | Nothing |
 | All upgraded, first voter stopped | Yes | The stopped node, and the lost redundancy |
 
+The proxies cost about 1 ms for each metadata write and 24 MiB on each voter; scoring does not use
+them. Three voters on 3 cores of a loaded machine, 900 sequential writes, three alternating runs:
+
+| Release | Median, ms | p99, ms |
+| --- | --- | --- |
+| 0.2.0 | 5.4, 5.5, 5.2 | 9.4, 13.8, 11.5 |
+| With the proxies | 6.5, 6.4, 6.3 | 15.0, 14.3, 15.4 |
+
 ## Wrong guesses
 
 The proxy first refused with status 403. etcd's peer transport takes 403 for "this member has been

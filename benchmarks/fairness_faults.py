@@ -51,7 +51,7 @@ class FaultyStation:
         reader, writer = await asyncio.open_connection(
             url.hostname, url.port, ssl=self.create_ssl_context()
         )
-        stack.callback(writer.transport.abort)
+        stack.callback(lambda: writer.transport.abort())  # A collected writer would close.
         self.outcomes["connections"] += 1
         if request_line is not None:
             writer.write(

@@ -87,7 +87,7 @@ def test_requests_beyond_the_share_are_refused_after_a_wait_or_if_too_many_wait(
 
 @pytest.mark.parametrize(("rate_ratio", "survives"), [(1.1, True), (0.5, False)])
 def test_transfer_must_keep_the_minimum_rate_also_after_a_fast_start(rate_ratio, survives):
-    deadline = extend_deadline(extend_deadline(None, 0, 0), 200 * MIB, 0)
+    deadline = extend_deadline(extend_deadline(float("inf"), 0, 0), 200 * MIB, 0)
     assert deadline == MAX_LAG_SECONDS
     for now in range(1, 100):
         if now <= deadline:

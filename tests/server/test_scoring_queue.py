@@ -26,7 +26,7 @@ def indexes():
 
 def start_search(pool, search, function):
     forecast = pool.create_forecast(search.flow, search.estimated_seconds)
-    return asyncio.create_task(pool.run_search(search, forecast, function))
+    return asyncio.create_task(pool.run_search(search, forecast, function, is_split=True))
 
 
 def test_only_lasting_congestion_shortens_the_queue():

@@ -22,7 +22,7 @@ class MemoryBudget:
     def __init__(self, byte_count: int, wait_seconds: float) -> None:
         self._free_bytes, self._wait_seconds = byte_count, wait_seconds
         self._credential_bytes: Counter[str] = Counter()
-        self._part_type_bytes: Counter[str | None] = Counter()
+        self._part_type_bytes: Counter[str] = Counter()
         self._waiter_counts: Counter[str] = Counter()
         self._exempt: Reservation | None = None
         self._released = Signal()
@@ -31,14 +31,11 @@ class MemoryBudget:
         reservation.counted_bytes += byte_count
         self._free_bytes -= byte_count
         self._credential_bytes[reservation.credential_id] += byte_count
-        self._part_type_bytes[reservation.part_type] += byte_count
-        if self._part_type_bytes[reservation.part_type] == 0:  # The name is the caller's text.
-            del self._part_type_bytes[reservation.part_type]
-        if byte_count < 0:
-            self._notify_waiters()
-
-    def _notify_waiters(self) -> None:
-        if self._waiter_counts:
+        if (part_type := reservation.part_type) is not None:
+            self._part_type_bytes[part_type] += byte_count
+            if self._part_type_bytes[part_type] == 0:  # The name is the caller's text.
+                del self._part_type_bytes[part_type]
+        if byte_count < 0 and self._waiter_counts:
             self._released.notify()
 
     def _has_room(self, reservation: Reservation, byte_count: int) -> bool:
@@ -85,7 +82,7 @@ class MemoryBudget:
     def release_bytes(self, reservation: Reservation) -> None:
         if reservation is self._exempt:
             self._exempt = None
-            self._notify_waiters()
+            self._released.notify()
         elif reservation.counted_bytes:
             self._count_bytes(reservation, -reservation.counted_bytes)
 
@@ -111,8 +108,7 @@ class Reservation:
             await self._budget.wait_for_bytes(self, byte_count)
 
     def transfer_bytes(self, credential_id: str) -> None:
-        if credential_id != self.credential_id:
-            self._budget.transfer_bytes(self, credential_id)
+        self._budget.transfer_bytes(self, credential_id)
 
     def release_bytes(self) -> None:
         self._uncounted_bytes = 0

@@ -1,10 +1,13 @@
-"""The minimum transfer rate, below which a request or response body is abandoned."""
+"""Ends a request whose body moves below the minimum rate, or whose caller's timeout passes."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+import math
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Self
 
 from refbank.errors import UnavailableError
 
@@ -17,46 +20,87 @@ class SlowTransferError(UnavailableError):
     """The peer sends or reads below the minimum rate."""
 
 
-def extend_deadline(deadline: float | None, byte_count: int, now: float) -> float:
+class CallAbandonedError(UnavailableError):
+    def __init__(self) -> None:
+        super().__init__(
+            "the search was stopped, because its caller cancelled it or its timeout passed"
+        )
+
+
+def extend_deadline(expires_at: float, byte_count: int, now: float) -> float:
     """Return when the next bytes are due. A fast start earns no time for a later stall."""
-    limit = now + MAX_LAG_SECONDS
-    return limit if deadline is None else min(deadline + byte_count / MIN_BYTES_PER_SECOND, limit)
+    return min(expires_at + byte_count / MIN_BYTES_PER_SECOND, now + MAX_LAG_SECONDS)
 
 
-class Pace:
-    """Runs from the first `record_bytes` until `suspend`."""
+class Deadline:
+    """Like `asyncio.timeout`, but reusable, and moving it later costs no timer operation.
 
-    def __init__(self, timeout: asyncio.Timeout) -> None:
-        self._timeout = timeout
+    A part moves it several times, which made `asyncio.timeout` a tenth of the event loop's work.
+    Leaving the context clears the time; `close` frees the timer.
+    """
+
+    def __init__(self) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        self._task, self._expires_at = task, math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        self._is_transfer = self._has_expired = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        has_expired, self._has_expired, self._expires_at = self._has_expired, False, math.inf
+        if has_expired and self._task.uncancel() == 0 and error_type is asyncio.CancelledError:
+            if self._is_transfer:
+                raise SlowTransferError(
+                    f"the body fell {MAX_LAG_SECONDS:g} s behind the minimum rate of "
+                    f"{MIN_BYTES_PER_SECOND} bytes/s"
+                ) from None
+            raise CallAbandonedError from None
+
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
 
     def record_bytes(self, byte_count: int) -> None:
-        if not self._timeout.expired():
-            now = asyncio.get_running_loop().time()
-            self._timeout.reschedule(extend_deadline(self._timeout.when(), byte_count, now))
+        """Enforce the minimum rate from now on, until `set_time`."""
+        self.set_time(extend_deadline(self._expires_at, byte_count, time.monotonic()))
+        self._is_transfer = True
 
-    def suspend(self) -> None:
-        """Call it while the node, not its peer, delays the transfer."""
-        self._timeout.reschedule(None)
+    def set_time(self, expires_at: float | None) -> None:
+        """`expires_at` is by `time.monotonic`; None is never."""
+        self._expires_at = math.inf if expires_at is None else expires_at
+        self._is_transfer = False
+        if self._expires_at < self._timer_at:
+            self._start_timer()
 
+    def expire(self) -> None:
+        """Call it from a callback, while the task waits inside the context."""
+        if not self._has_expired:
+            self._has_expired = True
+            self._task.cancel()
 
-@contextlib.asynccontextmanager
-async def enforce_pace() -> AsyncIterator[Pace]:
-    try:
-        async with asyncio.timeout(None) as timeout:
-            yield Pace(timeout)
-    except TimeoutError:
-        raise SlowTransferError(
-            f"the body fell {MAX_LAG_SECONDS:g} s behind the minimum rate of "
-            f"{MIN_BYTES_PER_SECOND} bytes/s"
-        ) from None
+    def _start_timer(self) -> None:
+        self.close()
+        self._timer_at, seconds = self._expires_at, self._expires_at - time.monotonic()
+        self._timer = asyncio.get_running_loop().call_later(seconds, self._check_time)
+
+    def _check_time(self) -> None:
+        self._timer_at = math.inf
+        if self._expires_at <= time.monotonic():
+            self.expire()
+        elif self._expires_at < math.inf:
+            self._start_timer()
 
 
 async def write_paced(
     write_chunk: Callable[[memoryview], Awaitable[None]], buffers: Iterable[bytes | memoryview]
 ) -> None:
     """`write_chunk` must wait while the connection's buffer is full."""
-    async with enforce_pace() as pace:
+    with contextlib.closing(Deadline()) as deadline, deadline:
         for buffer in buffers:
             for start in range(0, len(buffer), _CHUNK_BYTES):
-                pace.record_bytes(_CHUNK_BYTES)
+                deadline.record_bytes(_CHUNK_BYTES)
                 await write_chunk(memoryview(buffer)[start : start + _CHUNK_BYTES])

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-import functools
+import contextlib
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
@@ -18,7 +18,7 @@ from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
-from refbank.server.api.pacing import SlowTransferError, enforce_pace, write_paced
+from refbank.server.api.pacing import Deadline, SlowTransferError, write_paced
 from refbank.vectors import Vectors, convert_to_rows
 
 T = TypeVar("T")
@@ -48,15 +48,15 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     reservation = request.get(RESERVATION_KEY)
-    async with enforce_pace() as pace:
-        pace.record_bytes(0)
+    with contextlib.closing(Deadline()) as deadline, deadline:
+        deadline.record_bytes(0)
         async for chunk, _ in request.content.iter_chunks():
             if size + len(chunk) > len(buffer):
                 raise InvalidInputError(f"the body exceeds the limit of {max_bytes} bytes")
             if reservation is not None and not reservation.try_reserve_bytes(len(chunk)):
-                pace.suspend()
+                deadline.set_time(None)  # The node, not the caller, delays the body.
                 await reservation.reserve_bytes(len(chunk))
-            pace.record_bytes(len(chunk))
+            deadline.record_bytes(len(chunk))
             buffer[size : size + len(chunk)] = chunk
             size += len(chunk)
     return buffer[:size]
@@ -83,13 +83,13 @@ async def convert_received_rows(
         raise InvalidInputError(
             f"{name} has {row_count} rows; the limit is {max_row_count}, so split the request"
         )
-    is_view = array.dtype == np.float32 and array.flags.c_contiguous and array.flags.aligned
-    copy_bytes = 0 if is_view else row_bytes + (0 if array.flags.c_contiguous else array.nbytes)
-    await reservation.reserve_bytes(copy_bytes + extra_bytes_per_row * row_count)
-    convert = functools.partial(
-        convert_to_rows, array, dimension, name=name, allow_empty=allow_empty
-    )
-    return await asyncio.to_thread(convert) if row_bytes > _MAX_INLINE_BYTES else convert()
+    flags, byte_count = array.flags, extra_bytes_per_row * row_count
+    if not (flags.c_contiguous and flags.aligned and array.dtype == np.float32):
+        byte_count += row_bytes + (0 if flags.c_contiguous else array.nbytes)
+    await reservation.reserve_bytes(byte_count)
+    if row_bytes <= _MAX_INLINE_BYTES:
+        return convert_to_rows(array, dimension, name=name, allow_empty=allow_empty)
+    return await asyncio.to_thread(convert_to_rows, array, dimension, name=name)
 
 
 async def read_message(

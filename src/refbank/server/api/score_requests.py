@@ -2,15 +2,12 @@
 
 from __future__ import annotations
 
-import asyncio
-import contextlib
 import time
-from collections.abc import AsyncIterator
 from typing import Any
 
 from numpy.typing import NDArray
 
-from refbank.errors import AuthenticationError, UnavailableError
+from refbank.errors import AuthenticationError
 from refbank.protocol.call_options import CallOptions, Extension, select_priority
 from refbank.protocol.limits import MAX_SCORE_PATCH_COUNT
 from refbank.protocol.messages import Credential
@@ -44,15 +41,3 @@ async def convert_patches(
         extra_bytes_per_row=_BYTES_PER_PATCH,
         allow_empty=allow_empty,
     )
-
-
-@contextlib.asynccontextmanager
-async def enforce_deadline(options: CallOptions) -> AsyncIterator[asyncio.Timeout]:
-    seconds = options.timeout_seconds
-    try:
-        async with asyncio.timeout(None if seconds is None else min(seconds, 2**20)) as timeout:
-            yield timeout
-    except TimeoutError:
-        raise UnavailableError(
-            "the search was stopped, because its caller cancelled it or its timeout passed"
-        ) from None

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -14,6 +15,7 @@ from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
 from refbank.protocol.scores import ScoreQuery, convert_excluded_ids
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
+from refbank.server.api.pacing import Deadline
 from refbank.server.api.requests import (
     BINARY_TYPE,
     CREDENTIAL_KEY,
@@ -23,7 +25,7 @@ from refbank.server.api.requests import (
     read_body,
 )
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
-from refbank.server.api.score_requests import convert_patches, create_options, enforce_deadline
+from refbank.server.api.score_requests import convert_patches, create_options
 from refbank.server.cluster.peers import rank_members
 from refbank.server.node import Node
 from refbank.server.scoring.service import check_query
@@ -66,7 +68,8 @@ class ScoreApi:
         excluded_ids = convert_excluded_ids(suffix, len(patches))
         options = create_options(extension, request[CREDENTIAL_KEY], len(patches))
         arguments = (part_type, query, patches, excluded_ids, options)
-        async with enforce_deadline(options):
+        with contextlib.closing(Deadline()) as deadline, deadline:
+            deadline.set_time(options.deadline)
             try:
                 result = await self._scoring.score_bank(*arguments)
             except UnavailableError as error:

@@ -26,12 +26,12 @@ from refbank.protocol.frames import (
 )
 from refbank.protocol.identity import CLUSTER_HEADER
 from refbank.protocol.messages import Credential, ErrorResponse
-from refbank.protocol.scores import SHARD_SCORES_PATH, ShardReply, ShardRequest
+from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply, ShardReply, ShardRequest
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
-from refbank.server.api.pacing import SlowTransferError, enforce_pace, write_paced
+from refbank.server.api.pacing import CallAbandonedError, Deadline, SlowTransferError, write_paced
 from refbank.server.api.requests import CREDENTIAL_KEY, RESERVATION_KEY
 from refbank.server.api.routes import EVERYONE, Endpoint
-from refbank.server.api.score_requests import convert_patches, create_options, enforce_deadline
+from refbank.server.api.score_requests import convert_patches, create_options
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
 from refbank.server.scoring.scheduling import Flow
@@ -72,8 +72,7 @@ class ShardScoreApi:
         session = _Session(self, stream, request[CREDENTIAL_KEY], request[RESERVATION_KEY])
         try:
             with contextlib.suppress(ConnectionError, SlowTransferError):
-                while True:
-                    await session.answer_next_frame()
+                await session.answer_frames()
         finally:
             stream.transport.abort()
         raise asyncio.CancelledError  # aiohttp must not write a response.
@@ -91,99 +90,98 @@ class _Session:
     ) -> None:
         self._api, self._node, self._scoring = api, api.node, api.node.scoring
         self._stream, self._credential, self._reservation = stream, credential, reservation
-        self._is_counted = False
+        self._deadline = Deadline()
         self._last_part_type = ""  # for probes that name none
+        # Of the current frame:
+        self._is_counted = False
+        self._unreserved_bytes = 0
+        self._refusal: OverloadedError | None = None
 
-    async def answer_next_frame(self) -> None:
-        try:
-            await self._send_reply(*await self._create_reply())
-        finally:
-            self._reservation.release_bytes()
-            self._reservation.transfer_bytes(self._credential.credential_id)
-            self._api.request_count -= self._is_counted
-            self._is_counted = False
+    async def answer_frames(self) -> None:
+        with contextlib.closing(self._deadline):
+            while True:
+                try:
+                    reply, body = await self._create_reply()
+                    header = msgspec.json.encode(reply)
+                    if sum(map(len, body)) <= UNCOUNTED_BYTES:
+                        self._stream.write_frame(header, body)
+                    else:
+                        await write_paced(self._stream.write_chunk, encode_frame(header, body))
+                    del body  # An idle connection holds no memory.
+                finally:
+                    self._reservation.release_bytes()
+                    self._reservation.credential_id = self._credential.credential_id
+                    self._api.request_count -= self._is_counted
+                    self._is_counted, self._refusal = False, None
+
+    def _record_piece(self, byte_count: int) -> bool:
+        """Return whether the stream may receive more of the frame."""
+        self._api.request_count += not self._is_counted
+        self._is_counted = True
+        self._deadline.record_bytes(byte_count)
+        if self._refusal is None and not self._reservation.try_reserve_bytes(byte_count):
+            self._unreserved_bytes = byte_count
+        return self._unreserved_bytes == 0
 
     async def _receive_frame(self) -> Frame:
-        unreserved_bytes, refusal = 0, None
-
-        def may_continue(byte_count: int) -> bool:
-            nonlocal unreserved_bytes
-            self._api.request_count += not self._is_counted
-            self._is_counted = True
-            pace.record_bytes(byte_count)
-            if refusal is None and not self._reservation.try_reserve_bytes(byte_count):
-                unreserved_bytes = byte_count
-            return unreserved_bytes == 0
-
-        async with enforce_pace() as pace:
-            while (frame := await self._stream.read_frame(may_continue)) is None:
-                pace.suspend()
+        while True:
+            frame = await self._stream.read_frame(self._record_piece)
+            if self._unreserved_bytes:
+                self._deadline.set_time(None)  # The node, not the caller, delays the frame.
                 try:
-                    await self._reservation.reserve_bytes(unreserved_bytes)
+                    await self._reservation.reserve_bytes(self._unreserved_bytes)
                 except OverloadedError as error:
-                    refusal = error
+                    self._refusal = error
                     self._stream.discard_frame()
                     self._reservation.release_bytes()
-                unreserved_bytes = 0
-                pace.record_bytes(0)
+                self._unreserved_bytes = 0
+                self._deadline.record_bytes(0)
+            if frame is not None:
+                break
         if self._stream.transport.get_write_buffer_size():
             raise ConnectionAbortedError("the caller sent a request before it read the last reply")
-        if refusal is not None:
-            raise refusal
-        await self._reservation.reserve_bytes(unreserved_bytes)  # of the last piece
+        if self._refusal is not None:
+            raise self._refusal
         return frame
 
-    async def _send_reply(self, reply: msgspec.Struct, body: list[bytes]) -> None:
-        header = msgspec.json.encode(reply)
-        if sum(map(len, body)) <= UNCOUNTED_BYTES:
-            self._stream.write_frame(header, body)
-        else:
-            await write_paced(self._stream.write_chunk, encode_frame(header, body))
+    async def _answer_probe(self, part_type: str | None, options: CallOptions) -> ProbeReply:
+        assert options.caller is not None
+        name = part_type or self._last_part_type
+        known_name = name if name in self._node.catalog.part_types else ""
+        flow = Flow(options.caller.credential_id, options.priority, known_name)
+        return await self._scoring.executor.measure_backlog(flow, self._api.request_count - 1)
 
     async def _create_reply(self) -> tuple[msgspec.Struct, list[bytes]]:
-        started_at = None
+        started_at, status = None, 200
         try:
-            frame = await self._receive_frame()
-            started_at = time.perf_counter()
-            request, extension = _decode_header(frame)
-            patch_count = 0 if request is None else request.patch_count
-            options = create_options(extension, self._credential, patch_count)
-            assert options.caller is not None
-            if request is None:
-                part_type = extension.part_type or self._last_part_type
-                known_name = part_type if part_type in self._node.catalog.part_types else ""
-                flow = Flow(options.caller.credential_id, options.priority, known_name)
-                other_count = self._api.request_count - 1
-                return await self._scoring.executor.measure_backlog(flow, other_count), []
-            self._last_part_type = request.part_type
-            self._reservation.transfer_bytes(options.caller.credential_id)
-            reply, status = await self._score_until_cancelled(frame, request, options), 200
+            with self._deadline:
+                frame = await self._receive_frame()
+                started_at = time.perf_counter()
+                request, extension = _decode_header(frame)
+                patch_count = 0 if request is None else request.patch_count
+                options = create_options(extension, self._credential, patch_count)
+                if request is None:
+                    return await self._answer_probe(extension.part_type, options), []
+                if self._stream.is_cancelled:
+                    raise CallAbandonedError
+                if extension.caller is not None:
+                    self._reservation.transfer_bytes(extension.caller.credential_id)
+                self._last_part_type = request.part_type
+                self._deadline.set_time(options.deadline)
+                self._stream.on_cancellation = self._deadline.expire
+                reply = await self._score_frame(frame, request, options)
         except SlowTransferError:
             raise
         except RefbankError as error:
             refusal = ErrorResponse(code=error.code, message=str(error))
             reply, status = (ShardReply(error=refusal), []), error.http_status
+        finally:
+            self._stream.on_cancellation = None
         # A hedged request whose twin has answered is not a failure of this node.
         if not self._stream.is_cancelled:
             seconds = 0.0 if started_at is None else time.perf_counter() - started_at
             record_request(SHARD_SCORES_PATH, status, seconds)
         return reply
-
-    async def _score_until_cancelled(
-        self, frame: Frame, request: ShardRequest, options: CallOptions
-    ) -> tuple[ShardReply, list[bytes]]:
-        def cancel_request() -> None:
-            if not timeout.expired():
-                timeout.reschedule(0)
-
-        async with enforce_deadline(options) as timeout:
-            if self._stream.is_cancelled:
-                raise TimeoutError
-            self._stream.on_cancellation = cancel_request
-            try:
-                return await self._score_frame(frame, request, options)
-            finally:
-                self._stream.on_cancellation = None
 
     async def _score_frame(
         self, frame: Frame, request: ShardRequest, options: CallOptions

@@ -61,12 +61,14 @@ class ScoringExecutor:
 
         The verdict mode would queue again for each of its phases.
         """
-        is_overloaded = forecast.congestion.is_overloaded(time.monotonic())
-        if is_overloaded or search.estimated_seconds <= _MAX_UNSPLIT_SECONDS:
+        is_short = search.estimated_seconds <= _MAX_UNSPLIT_SECONDS
+        if is_short or forecast.congestion.is_overloaded(time.monotonic()):
             return 1
-        min_count = 2 if top_count is None and search.may_use_last_thread else 1
-        limit = min(max(forecast.idle_thread_count, min_count), self.thread_count)
-        return min(max(int(search.estimated_seconds / _SLICE_SECONDS), 2), limit)
+        if search.may_use_last_thread:
+            limit = max(forecast.idle_thread_count, 2 if top_count is None else 1)
+        else:
+            limit = max(forecast.idle_thread_count - forecast.reserves_thread, 1)
+        return min(max(int(search.estimated_seconds / _SLICE_SECONDS), 2), limit, self.thread_count)
 
     async def search_patches(
         self,
@@ -95,6 +97,7 @@ class ScoringExecutor:
                 f"priority={flow.priority!r}; send fewer requests at a time"
             )
         search = PooledSearch(flow, estimated_seconds, is_excessive=forecast.is_excessive)
+        slice_count = self._count_slices(search, forecast, top_count)
         function = functools.partial(
             search_indexes,
             indexes,
@@ -102,12 +105,14 @@ class ScoringExecutor:
             upper_bounds=upper_bounds,
             excluded_row_ids=excluded_ids,
             top_count=top_count,
-            thread_count=self._count_slices(search, forecast, top_count),
+            thread_count=slice_count,
             cancellation=search.cancellation,
         )
         is_complete = False
         try:
-            distances, vector_ids = await self._pool.run_search(search, forecast, function)
+            distances, vector_ids = await self._pool.run_search(
+                search, forecast, function, is_split=slice_count > 1
+            )
             is_complete = True
         finally:
             seconds = search.used_seconds

@@ -12,6 +12,7 @@ from __future__ import annotations
 import bisect
 import heapq
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -71,6 +72,7 @@ class Search:
 
 
 S = TypeVar("S", bound=Search)
+_get_start = operator.attrgetter("virtual_start")
 
 
 @dataclass
@@ -92,6 +94,7 @@ class Forecast(NamedTuple):
     backlog_seconds: float  # for each thread
     is_saturated: bool  # enough searches are ahead to refuse it if the backlog is too long
     idle_thread_count: int
+    reserves_thread: bool
     congestion: CongestionMonitor
     is_delayed: bool  # by its credential's load or by its priority
     is_excessive: bool
@@ -166,9 +169,6 @@ class SearchQueue(Generic[S]):
         """Return the load of the flow's credential at that priority, and the flow's own."""
         return self._loads[flow[:2]], self._loads[flow]
 
-    def _count_shared_threads(self, now: float) -> int:
-        return max(self.thread_count - (now < self._reserved_until), 1)
-
     def create_forecast(self, flow: Flow, estimated_seconds: float, now: float) -> Forecast:
         account, own = self._list_loads(flow)
         account_seconds = account.get_used_seconds(now) + account.pending_seconds
@@ -182,13 +182,18 @@ class SearchQueue(Generic[S]):
             delay_seconds += _BACKGROUND_DELAY_SECONDS
         start = max(now + delay_seconds, own.last_virtual_start)
 
-        index = bisect.bisect_right(self.waiting, start, key=lambda s: s.virtual_start)
-        started = [s for s in self.started if s.rank <= start + _PREEMPTION_SECONDS]
-        seconds = sum(s.blocking_seconds for s in started)
-        if index:
-            seconds += self._waiting_seconds - sum(s.blocking_seconds for s in self.waiting[index:])
-        slice_count = index + sum(s.started_count + s.queued_count for s in started)
-        is_saturated = max(index + len(started), own.search_count) >= 2 * self.thread_count
+        search_count = slice_count = 0
+        seconds = 0.0
+        if self.waiting and self.waiting[0].virtual_start <= start:
+            search_count = slice_count = bisect.bisect_right(self.waiting, start, key=_get_start)
+            later_seconds = sum(s.blocking_seconds for s in self.waiting[search_count:])
+            seconds = self._waiting_seconds - later_seconds
+        for search in self.started:
+            if search.rank <= start + _PREEMPTION_SECONDS:
+                search_count += 1
+                slice_count += search.started_count + search.queued_count
+                seconds += search.blocking_seconds
+        is_saturated = max(search_count, own.search_count) >= 2 * self.thread_count
         # Long searches need no queue to keep the threads busy.
         is_long = own.pending_seconds > own.search_count * _ORDINARY_LOAD_SECONDS
         is_saturated |= is_long and own.search_count >= self.thread_count
@@ -196,16 +201,13 @@ class SearchQueue(Generic[S]):
         other_id, arrived_at = self._last_undelayed
         has_neighbor = other_id != flow.credential_id and now < arrived_at + _ACTIVITY_SECONDS
         is_excessive = has_neighbor and delay_seconds >= _BACKGROUND_DELAY_SECONDS
-        is_unlimited = Search(
-            flow, estimated_seconds, is_excessive=is_excessive
-        ).may_use_last_thread
-        usable_count = self.thread_count if is_unlimited else self._count_shared_threads(now)
         is_delayed = start > now + _PREEMPTION_SECONDS
         return Forecast(
             virtual_start=start,
             backlog_seconds=max(seconds, own.pending_seconds) / self.thread_count,
             is_saturated=is_saturated,
-            idle_thread_count=max(usable_count - slice_count, 0),
+            idle_thread_count=self.thread_count - slice_count,
+            reserves_thread=now < self._reserved_until,
             congestion=self._congestions[flow.priority, is_delayed],
             is_delayed=is_delayed,
             is_excessive=is_excessive,
@@ -221,7 +223,7 @@ class SearchQueue(Generic[S]):
         self._loads[search.flow].last_virtual_start = search.virtual_start
         if search.may_use_last_thread:
             self._reserved_until = now + _ACTIVITY_SECONDS
-        bisect.insort_right(self.waiting, search, key=lambda s: s.virtual_start)
+        bisect.insort_right(self.waiting, search, key=_get_start)
         self._waiting_seconds += search.blocking_seconds
 
     def _remove_waiting(self, search: S) -> None:
@@ -255,6 +257,12 @@ class SearchQueue(Generic[S]):
 
     def schedule_slices(self, now: float) -> list[S]:
         """Update `is_paused` of the started searches; return a search for each slice to start."""
+        # Most parts meet an idle node, and the general case would double their scheduling time.
+        if not self.started and len(self.waiting) <= 1:
+            self.started, self.waiting, self._waiting_seconds = self.waiting, [], 0.0
+            for search in self.started:
+                search.started_count, search.queued_count = 1, 0
+            return list(self.started)
         assigned = assign_threads(
             self.started,
             self.waiting,

@@ -11,9 +11,8 @@ import functools
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -22,6 +21,7 @@ from refbank.search.threads import redirect_threads
 from refbank.server.scoring.scheduling import Flow, Forecast, Search, SearchQueue
 
 T = TypeVar("T")
+Slice = Callable[[], "Slice | None"]  # returns the next one for its thread
 
 _MAX_THREAD_COUNT = 4096  # created on demand; admission keeps the need far below this
 _UPDATE_INTERVAL_SECONDS = 0.02  # at which a search that overruns its estimate is noticed
@@ -30,7 +30,8 @@ _UPDATE_INTERVAL_SECONDS = 0.02  # at which a search that overruns its estimate 
 @dataclass(eq=False)
 class PooledSearch(Search):
     cancellation: Cancellation = field(default_factory=Cancellation)
-    slices: deque[Callable[[], None]] = field(default_factory=deque)  # the queued ones
+    slices: deque[Slice] = field(default_factory=deque)  # the queued ones
+    was_paused: bool = False  # the state of `cancellation`
     is_removed: bool = False
 
 
@@ -41,119 +42,130 @@ class SearchPool:
         self._queue = SearchQueue[PooledSearch](thread_count)
         self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT, "scoring")
         self._lock = threading.Lock()
-        self._successor = threading.local()  # the slice that a scoring thread runs next
         self._timer: asyncio.TimerHandle | None = None
-        self._search_count = 0
 
     def create_forecast(self, flow: Flow, estimated_seconds: float) -> Forecast:
         with self._lock:
             return self._queue.create_forecast(flow, estimated_seconds, time.monotonic())
 
-    @contextmanager
-    def _change_queue(self, *, frees_thread: bool = False) -> Iterator[float]:
-        """Yield the time; then pause, resume and start slices as the queue decides."""
-        with self._lock:
-            self._queue.advance_time(now := time.monotonic())
-            yield now
-            states = [(search, search.is_paused) for search in self._queue.started]
-            slices = [search.slices.popleft() for search in self._queue.schedule_slices(now)]
-            for search, was_paused in states:
-                if search.is_paused and not was_paused:
-                    search.cancellation.pause()
-                elif was_paused and not search.is_paused:
-                    search.cancellation.resume()
-        if frees_thread and slices:
-            self._successor.function = slices.pop()
+    def _apply_schedule(self, now: float, *, has_free_thread: bool = False) -> Slice | None:
+        """Pause, resume and start slices, under the lock. Return the one for the free thread."""
+        slices = [search.slices.popleft() for search in self._queue.schedule_slices(now)]
+        for search in self._queue.started:
+            if search.is_paused != search.was_paused:
+                search.was_paused = search.is_paused
+                (search.cancellation.pause if search.is_paused else search.cancellation.resume)()
+        successor = slices.pop() if has_free_thread and slices else None
         for function in slices:
-            self._threads.submit(self._run_slices, function)
+            self._threads.submit(_run_slices, function)
+        return successor
 
-    def _run_slices(self, function: Callable[[], None] | None) -> None:
-        while function is not None:
-            self._successor.function = None
-            function()
-            function = self._successor.function
-
-    def _remove_search(self, search: PooledSearch, now: float) -> None:
+    def _remove_search(self, search: PooledSearch, *, has_free_thread: bool) -> Slice | None:
+        self._queue.advance_time(now := time.monotonic())
         if not search.is_removed:
             search.is_removed = True
             self._queue.remove_search(search, now)
+        return self._apply_schedule(now, has_free_thread=has_free_thread)
 
     def _update_periodically(self) -> None:
-        with self._change_queue():
-            pass
-        self._start_timer()
+        with self._lock:
+            self._queue.advance_time(now := time.monotonic())
+            self._apply_schedule(now)
+            is_idle = not (self._queue.started or self._queue.waiting)
+        self._timer = None if is_idle else self._start_timer()
 
-    def _start_timer(self) -> None:
+    def _start_timer(self) -> asyncio.TimerHandle:
         loop = asyncio.get_running_loop()
-        self._timer = loop.call_later(_UPDATE_INTERVAL_SECONDS, self._update_periodically)
+        return loop.call_later(_UPDATE_INTERVAL_SECONDS, self._update_periodically)
 
     def _map_slices(
         self, search: PooledSearch, function: Callable[[Any], T], items: Iterable[Any]
     ) -> list[T]:
         """Exchange the calling thread's turn for one turn for each item, and wait for them."""
         futures: list[tuple[Any, Future[T]]] = [(item, Future()) for item in items]
-
-        def run_slice(item: Any, future: Future[T]) -> None:
-            _resolve_future(future, functools.partial(function, item))
-            with self._change_queue(frees_thread=True):
-                if search.started_count + search.queued_count > 1:
-                    search.started_count -= 1
-                else:
-                    is_finished.set()  # The calling thread inherits the last slice's turn.
-
         is_finished = threading.Event()
-        with self._change_queue():
+
+        def run_slice(item: Any, future: Future[T]) -> Slice | None:
+            try:
+                future.set_result(function(item))
+            except Exception as error:
+                future.set_exception(error)
+            with self._lock:
+                if search.started_count + search.queued_count == 1:
+                    is_finished.set()  # The calling thread inherits the last slice's turn.
+                    return None
+                self._queue.advance_time(now := time.monotonic())
+                search.started_count -= 1
+                return self._apply_schedule(now, has_free_thread=True)
+
+        with self._lock:
             search.cancellation.raise_if_cancelled()
+            self._queue.advance_time(now := time.monotonic())
             search.slices.extend(functools.partial(run_slice, *pair) for pair in futures)
             search.started_count, search.queued_count = 0, len(futures)
+            self._apply_schedule(now)
         is_finished.wait()
         return [future.result() for _, future in futures]
 
     async def run_search(
-        self, search: PooledSearch, forecast: Forecast, function: Callable[[], T]
+        self, search: PooledSearch, forecast: Forecast, function: Callable[[], T], *, is_split: bool
     ) -> T:
         """Run `function` in its turn. Cancelling this call stops it through its cancellation."""
-        future: Future[T] = Future()
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[T] = loop.create_future()
 
-        def run_and_remove() -> T:
+        def run_function() -> Slice | None:
+            result, error = None, None
             try:
-                with redirect_threads(functools.partial(self._map_slices, search)):
-                    return function()
-            finally:
-                with self._change_queue(frees_thread=True) as now:
-                    self._remove_search(search, now)
+                if is_split:
+                    with redirect_threads(functools.partial(self._map_slices, search)):
+                        result = function()
+                else:
+                    result = function()
+            except Exception as exception:
+                error = exception
+            with self._lock:
+                is_cancelled = search.is_removed
+                successor = self._remove_search(search, has_free_thread=True)
+            if not is_cancelled:
+                loop.call_soon_threadsafe(_resolve_future, future, result, error)
+            del error  # Its traceback refers to this frame, and would keep the patches alive.
+            return successor
 
-        search.slices.append(functools.partial(_resolve_future, future, run_and_remove))
-        with self._change_queue() as now:
+        search.slices.append(run_function)
+        with self._lock:
+            self._queue.advance_time(now := time.monotonic())
             self._queue.add_search(search, forecast, now)
-        self._search_count += 1
-        if self._search_count == 1:
-            self._start_timer()
+            self._apply_schedule(now)
+        self._timer = self._timer or self._start_timer()
         try:
-            return await asyncio.wrap_future(future)
+            return await future
         except asyncio.CancelledError:
             self._cancel_search(search)
             raise
-        finally:
-            self._search_count -= 1
-            if self._search_count == 0 and self._timer is not None:
-                self._timer.cancel()
 
     def _cancel_search(self, search: PooledSearch) -> None:
-        with self._change_queue() as now:
+        with self._lock:
             search.cancellation.cancel()
-            if search in self._queue.started:  # Its thread waits for these, which return at once.
+            has_started = search in self._queue.started
+            self._remove_search(search, has_free_thread=False)
+            if has_started:  # Its thread waits for the queued slices, which return at once.
                 search.started_count += search.queued_count
                 search.queued_count = 0
                 for function in search.slices:
-                    self._threads.submit(self._run_slices, function)
+                    self._threads.submit(_run_slices, function)
             search.slices.clear()
-            self._remove_search(search, now)
 
 
-def _resolve_future(future: Future[T], function: Callable[[], T]) -> None:
-    if future.set_running_or_notify_cancel():
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
+def _run_slices(function: Slice | None) -> None:
+    while function is not None:
+        function = function()
+
+
+def _resolve_future(future: asyncio.Future[Any], result: Any, error: Exception | None) -> None:
+    if future.cancelled():
+        return
+    if error is None:
+        future.set_result(result)
+    else:
+        future.set_exception(error)

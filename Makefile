@@ -28,6 +28,7 @@ benchmark: install
 	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
 	$(SMALL_SCORING) --profile isotropic
 	$(SMALL_SCORING) --profile diffuse
+	$(BIN)/python benchmarks/fairness.py
 ifdef FEATURES_DIRECTORY
 	$(SMALL_SCORING) --capacity 648000 --row-count 900 \
 	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \

@@ -16,6 +16,7 @@ from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import ledger, messages, reviews
+from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
@@ -31,6 +32,20 @@ from refbank.server.node import Node
 
 OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/server/openapi.json"
 JSON_TYPE = "application/json"
+SCHEDULING_HEADERS = [
+    {
+        "name": PRIORITY_HEADER,
+        "in": "header",
+        "description": f"Default: live for at most {MAX_LIVE_PATCH_COUNT} patches.",
+        "schema": {"enum": ["live", "background"]},
+    },
+    {
+        "name": TIMEOUT_HEADER,
+        "in": "header",
+        "description": "The search is stopped this long after the body has arrived.",
+        "schema": {"type": "number", "minimum": 0},
+    },
+]
 
 
 class Scores(msgspec.Struct):
@@ -282,7 +297,9 @@ class DocumentBuilder:
         name = endpoint.handler.__name__
         operation = OPERATIONS[name]
         success = {"description": "Success.", "content": self.create_content(operation.response)}
+        parameters = self.create_parameters(endpoint.path, operation.query)
         if name == "score_bank":
+            parameters += SCHEDULING_HEADERS
             success["headers"] = {
                 VERSION_HEADER: {"required": True, "schema": {"type": "integer"}},
                 DIGEST_HEADER: {"required": True, "schema": {"type": "string"}},
@@ -294,7 +311,7 @@ class DocumentBuilder:
             "operationId": name,
             "summary": operation.summary,
             "x-roles": sorted(endpoint.roles - NODES),
-            "parameters": self.create_parameters(endpoint.path, operation.query),
+            "parameters": parameters,
             "responses": {**responses, "default": {"$ref": "#/components/responses/Error"}},
         }
         if operation.body is not None:

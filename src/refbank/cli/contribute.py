@@ -30,6 +30,7 @@ from refbank.errors import (
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.limits import MAX_CONTRIBUTION_ROW_COUNT
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import compute_vectors_digest, reshape_to_rows
 
@@ -112,7 +113,7 @@ def contribute_file(
         rows = reshape_to_rows(array, dimension, name=str(file))
         if len(rows) == 0:
             raise InvalidInputError(f"{file} is empty; expected at least one row")
-        chunk_row_count = CHUNK_BYTES // (4 * dimension)
+        chunk_row_count = min(CHUNK_BYTES // (4 * dimension), MAX_CONTRIBUTION_ROW_COUNT)
         starts = range(0, len(rows), chunk_row_count)
         digests = [
             compute_vectors_digest(convert_slice(rows, start, chunk_row_count, file))

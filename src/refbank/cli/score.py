@@ -155,6 +155,7 @@ def score_file(
                     version=version,
                     top_count=top_count,
                     extractor_id=extractor_id,
+                    priority="background" if len(rows) > patch_count else None,
                 )
                 version = result.version
                 chunks.append(result)

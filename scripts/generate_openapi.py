@@ -36,12 +36,14 @@ SCHEDULING_HEADERS = [
     {
         "name": PRIORITY_HEADER,
         "in": "header",
+        "required": False,
         "description": f"Default: live for at most {MAX_LIVE_PATCH_COUNT} patches.",
         "schema": {"enum": ["live", "background"]},
     },
     {
         "name": TIMEOUT_HEADER,
         "in": "header",
+        "required": False,
         "description": "The search is stopped this long after the body has arrived.",
         "schema": {"type": "number", "minimum": 0},
     },

@@ -78,6 +78,9 @@ not the sequence, so it survives renumbering. A subset of the rows is a new uplo
 equal without their signatures, because a 0.2.0 merger or station drops the field. Unsigned receipts
 of 0.2.0 prove nothing; one backup after the upgrade makes them unnecessary.
 
+Defining `__eq__` alone was a mistake: a msgspec struct's `!=` does not derive from it, so equal
+receipts were also unequal. The simulator's check of resends found that.
+
 ## Safety rules and their tests
 
 Each rule was disabled once, and the named test failed.

@@ -134,7 +134,9 @@ def test_signature_is_valid_only_for_its_contribution_and_key():
 
 
 def test_receipt_equals_its_copy_without_the_signature():
-    assert {RECEIPT} == {change(RECEIPT, signature="ab")} != {change(RECEIPT, sequence=2)}
+    signed, other = change(RECEIPT, signature="ab"), change(RECEIPT, sequence=2)
+    assert (signed == RECEIPT, signed != RECEIPT, len({signed, RECEIPT})) == (True, False, 1)
+    assert (other == RECEIPT, other != RECEIPT) == (False, True)
 
 
 def test_resend_delay_ends_and_is_forgotten():

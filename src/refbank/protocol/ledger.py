@@ -52,6 +52,9 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=
             and self._get_compared_fields() == other._get_compared_fields()
         )
 
+    def __ne__(self, other: object) -> bool:  # The inherited one ignores __eq__.
+        return not self == other
+
     def __hash__(self) -> int:
         return hash(self._get_compared_fields())
 

@@ -10,36 +10,30 @@ import asyncio
 import contextlib
 import itertools
 import secrets
-import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
 
-from refbank.deployment.certificates import create_authority, issue_node_certificate
+from refbank.deployment.offline_store import OfflineStore
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
 from refbank.errors import (
     ConflictError,
-    ForeignClusterError,
     InvalidInputError,
     RefbankError,
     UnavailableError,
 )
-from refbank.files import lock_directory, sync_directory, write_file_atomically
+from refbank.files import lock_directory
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
 from refbank.server.admission import open_metadata_store
-from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
 from refbank.server.admission.progress import Progress
 from refbank.server.admission.sqlite_check import list_data_directories
-from refbank.server.admission.state import EtcdOrigin, StateFile
-from refbank.server.admission.stores import create_revision_marks, create_ssl_context
-from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
-from refbank.server.admission.wal import list_wal_files
+from refbank.server.admission.state import StateFile
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.cluster.coordinator import Coordinator
@@ -61,18 +55,12 @@ from refbank.server.identity.label import (
     load_label,
 )
 from refbank.server.identity.standing import IdentityReport
-from refbank.server.identity.store import check_store_records, confine_store
+from refbank.server.identity.store import confine_store
 from refbank.server.identity.survey import Survey, create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.tail import Entry, get_contribution_id
-from refbank.storage.etcd_store import EtcdStore
-from refbank.storage.metadata import MetadataStore, Record
-from refbank.storage.sqlite_guard import OutdatedFileError
-from refbank.storage.sqlite_store import SqliteStore, create_database
-
-_ETCD_START_TIMEOUT_SECONDS = 60.0
-_SQLITE_SUFFIXES = ("-wal", "-shm")
+from refbank.storage.metadata import Record
 
 
 class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -93,26 +81,9 @@ def _list_ids(entries: Iterable[Entry], entry_type: type[Entry]) -> list[str]:
     return [get_contribution_id(entry) for entry in entries if isinstance(entry, entry_type)]
 
 
-async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
-    async def wait_for_exit() -> None:
-        await etcd.wait_for_exit()
-        raise UnavailableError("etcd exited")
-
-    async def read_store() -> None:
-        await store.read_cached([keys.EPOCH])
-
-    try:
-        async with asyncio.timeout(_ETCD_START_TIMEOUT_SECONDS):
-            await run_until_first_ends(
-                wait_for_exit(), retry_until_available("starting etcd", read_store)
-            )
-    except TimeoutError:
-        raise UnavailableError(f"etcd did not start in {_ETCD_START_TIMEOUT_SECONDS} s") from None
-
-
 class _Recovery:
     def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
-        self._config, self._transport, self._work_directory = config, transport, work_directory
+        self._config, self._transport = config, transport
         self._catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
         self._identity = load_identity(config)
         self._node_state = NodeState(
@@ -127,46 +98,9 @@ class _Recovery:
             loaded={},
         )
         self._peers = Peers(config.member, self._catalog, transport, lambda: self._node_state)
-        self._etcd_directory = config.data_directory / ETCD_DIRECTORY_NAME
-        self._origin = EtcdOrigin(
-            cluster_state="new", peer_urls={config.node_id: str(config.member.etcd_peer_url)}
-        )
-        self._sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+        self._store = OfflineStore(config, work_directory)
+        self._is_sqlite = config.metadata == "sqlite"
         self._directories = {config.node_id: config.data_directory}  # of stopped storage nodes
-
-    @contextlib.asynccontextmanager
-    async def _open_store(self, path: Path, epoch: int) -> AsyncIterator[MetadataStore]:
-        """Open a SQLite file, or an etcd directory as a cluster of one member."""
-        async with contextlib.AsyncExitStack() as stack:
-            if self._sqlite_file is not None:
-                store: MetadataStore = SqliteStore(path)
-                stack.push_async_callback(store.close)
-                yield store
-                return
-            config = self._create_isolated_config()
-            arguments = ["--force-new-cluster"] if path.exists() else []
-            etcd = await stack.enter_async_context(
-                start_etcd(config, path, self._origin, epoch, arguments)
-            )
-            store = EtcdStore(lambda: [etcd.client_url], create_ssl_context(config))
-            stack.push_async_callback(store.close)
-            await _wait_until_serving(etcd, store)
-            yield store
-            await etcd.stop_gracefully()
-
-    def _create_isolated_config(self) -> NodeConfig:
-        """Return a configuration with a new authority, so that etcd cannot reach old members."""
-        authority = create_authority()
-        key_pair = issue_node_certificate(authority, self._config.node_id, [])
-        contents = {
-            "ca_certificate": authority.certificate,
-            "certificate": key_pair.certificate,
-            "private_key": key_pair.private_key,
-        }
-        for name, content in contents.items():
-            write_file_atomically(self._work_directory / name, content)
-        paths = {name: self._work_directory / name for name in contents}
-        return msgspec.structs.replace(self._config, **paths)
 
     async def _collect_catalogs(self) -> list[str]:
         """Adopt the newest catalog of any running storage node; return those nodes' IDs."""
@@ -220,7 +154,7 @@ class _Recovery:
     ) -> None:
         await self._check_own_cluster()
         running_ids = await self._collect_catalogs()
-        if self._sqlite_file is not None:
+        if self._is_sqlite:
             if running_ids:
                 raise ConflictError(f"stop {', '.join(running_ids)} first: they use the file")
             self._add_local_directories(locks)
@@ -232,7 +166,7 @@ class _Recovery:
         for node_id in lost_node_ids:
             if node_id not in self._catalog.members or node_id == self._config.node_id:
                 raise InvalidInputError(f"lost node_id={node_id!r} is not another member")
-        if self._sqlite_file is not None:
+        if self._is_sqlite:
             return
         store = open_metadata_store(self._config, self._catalog.list_members)
         store = confine_store(store, self._config)
@@ -243,31 +177,6 @@ class _Recovery:
         finally:
             await store.close()
         raise ConflictError("the cluster has a quorum; nodes with empty disks rejoin by themselves")
-
-    async def _read_old_store(self) -> dict[str, Record]:
-        """Return the records that outlive a recovery; none if the old store is gone."""
-        path = self._sqlite_file or self._etcd_directory
-        if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
-            return {}
-        opened_path = self._sqlite_file or shutil.copytree(path, self._work_directory / "old")
-        try:
-            async with self._open_store(opened_path, 0) as store:
-                # After a crash, etcd's database can be ahead of its log. etcd then takes each new
-                # log entry for one that it has already applied, so the read must bypass the log.
-                prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS]
-                records = (await store.read_cached(prefixes)).records
-        except OutdatedFileError:
-            return {}
-        except UnavailableError as error:
-            raise UnavailableError(
-                f"cannot read {path}: {error}. Choose another node, or move that path away to "
-                "recover without the list of credentials and the held uploads"
-            ) from error
-        try:
-            check_store_records(records, self._identity, str(path))
-        except ForeignClusterError as error:
-            raise ConflictError(f"{error}. Choose another node, or move that path away") from error
-        return records
 
     async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
@@ -312,21 +221,11 @@ class _Recovery:
             keys.CATALOG_CHANGED: b"1",
         }
 
-    def _install_store(self, new_path: Path) -> None:
-        path = self._sqlite_file or self._etcd_directory
-        if self._sqlite_file is not None:
-            for suffix in _SQLITE_SUFFIXES:
-                Path(f"{path}{suffix}").unlink(missing_ok=True)
-        elif path.exists():
-            path.rename(self._work_directory / "replaced")
-        new_path.replace(path)
-        sync_directory(path.parent)
-
     async def recover(
         self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
     ) -> RecoveryReport:
         await self._check_preconditions(lost_node_ids, locks)
-        old_records = await self._read_old_store()
+        old_records = await self._store.read_old_store()
         self._catalog.apply_snapshot(old_records)
         tails = await self._recover_tails(old_records)
         # Far fewer than one version is published per millisecond, so no lost one had this number.
@@ -342,26 +241,18 @@ class _Recovery:
             **self._create_credential_values(old_records),
             **self._create_catalog_values(epoch, lost_node_ids),
         }
-        new_path = self._work_directory / "new"
-        if self._sqlite_file is not None:
-            # Its revisions exceed those of every earlier file, so nodes refuse all of those.
-            marked_revision = create_revision_marks(self._config).read_max_revision()
-            create_database(new_path, max(epoch, marked_revision))
-        async with self._open_store(new_path, epoch) as store:
-            for key, value in values.items():
-                await store.transact(puts={key: value})
-            result = await store.transact(reads=[keys.CATALOG])
+        result = await self._store.build_store(epoch, values)
 
         # After a crash from here on, the node stays stale until the recovery is repeated.
         state_file = StateFile(self._config.data_directory, self._config.node_id, has_marker=False)
         await state_file.update_state(progress=None, may_bootstrap=False)
         self._catalog.apply_snapshot(result.records)
         await self._catalog.save_catalog()
-        self._install_store(new_path)
+        self._store.install_store()
         progress = Progress(generation=(epoch, result.revision))
         await state_file.update_state(
             progress=progress.advance_counter(secrets.token_hex(6)),
-            etcd_origin=None if self._sqlite_file else self._origin,
+            etcd_origin=None if self._is_sqlite else self._store.etcd_origin,
             wal_checksum=None,
             sqlite_revision=0,
         )

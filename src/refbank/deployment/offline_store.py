@@ -1,0 +1,160 @@
+"""Reads, builds and installs the metadata store of a stopped node."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+
+import msgspec
+
+from refbank.deployment.certificates import create_authority, issue_node_certificate
+from refbank.errors import (
+    ConflictError,
+    ForeignClusterError,
+    UnavailableError,
+)
+from refbank.files import sync_directory, write_file_atomically
+from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
+from refbank.server.admission.state import EtcdOrigin
+from refbank.server.admission.stores import create_revision_marks, create_ssl_context
+from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
+from refbank.server.admission.wal import list_wal_files
+from refbank.server.cluster import keys
+from refbank.server.config import NodeConfig
+from refbank.server.identity.label import (
+    load_identity,
+)
+from refbank.server.identity.store import check_store_records
+from refbank.storage.etcd_store import EtcdStore
+from refbank.storage.metadata import MetadataStore, Record, TransactionResult
+from refbank.storage.sqlite_guard import OutdatedFileError
+from refbank.storage.sqlite_store import SqliteStore, create_database
+
+_ETCD_START_TIMEOUT_SECONDS = 60.0
+_ETCD_DATABASE_PATH = "member/snap/db"
+_SQLITE_SUFFIXES = ("-wal", "-shm")
+
+
+async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
+    async def wait_for_exit() -> None:
+        await etcd.wait_for_exit()
+        raise UnavailableError("etcd exited")
+
+    async def read_store() -> None:
+        await store.read_cached([keys.EPOCH])
+
+    try:
+        async with asyncio.timeout(_ETCD_START_TIMEOUT_SECONDS):
+            await run_until_first_ends(
+                wait_for_exit(), retry_until_available("starting etcd", read_store)
+            )
+    except TimeoutError:
+        raise UnavailableError(f"etcd did not start in {_ETCD_START_TIMEOUT_SECONDS} s") from None
+
+
+class OfflineStore:
+    def __init__(self, config: NodeConfig, work_directory: Path) -> None:
+        self._config, self._work_directory = config, work_directory
+        self._new_path = work_directory / "new"
+        self._etcd_directory = config.data_directory / ETCD_DIRECTORY_NAME
+        self.etcd_origin = EtcdOrigin(
+            cluster_state="new", peer_urls={config.node_id: str(config.member.etcd_peer_url)}
+        )
+        self._sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+
+    @contextlib.asynccontextmanager
+    async def _open_store(self, path: Path, epoch: int) -> AsyncIterator[MetadataStore]:
+        """Open a SQLite file, or an etcd directory as a cluster of one member."""
+        async with contextlib.AsyncExitStack() as stack:
+            if self._sqlite_file is not None:
+                store: MetadataStore = SqliteStore(path)
+                stack.push_async_callback(store.close)
+                yield store
+                return
+            config = self._create_isolated_config()
+            arguments = ["--force-new-cluster"] if list_wal_files(path) else []
+            etcd = await stack.enter_async_context(
+                start_etcd(config, path, self.etcd_origin, epoch, arguments)
+            )
+            store = EtcdStore(lambda: [etcd.client_url], create_ssl_context(config))
+            stack.push_async_callback(store.close)
+            await _wait_until_serving(etcd, store)
+            yield store
+            await etcd.stop_gracefully()
+
+    def _create_isolated_config(self) -> NodeConfig:
+        """Return a configuration with a new authority, so that etcd cannot reach old members."""
+        authority = create_authority()
+        key_pair = issue_node_certificate(authority, self._config.node_id, [])
+        contents = {
+            "ca_certificate": authority.certificate,
+            "certificate": key_pair.certificate,
+            "private_key": key_pair.private_key,
+        }
+        for name, content in contents.items():
+            write_file_atomically(self._work_directory / name, content)
+        paths = {name: self._work_directory / name for name in contents}
+        return msgspec.structs.replace(self._config, **paths)
+
+    async def _read_records(self, path: Path) -> dict[str, Record]:
+        async with self._open_store(path, 0) as store:
+            prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS]
+            return (await store.read_cached(prefixes)).records
+
+    async def _read_etcd(self) -> dict[str, Record]:
+        """Read a copy of the etcd directory, whose database may be ahead of its log after a crash.
+
+        Some releases of etcd then skip new log entries as already applied, so the read bypasses
+        the log. Others exit, and are given the database alone.
+        """
+        with contextlib.suppress(UnavailableError):
+            path = shutil.copytree(self._etcd_directory, self._work_directory / "old")
+            return await self._read_records(path)
+        path = self._work_directory / "old-database"
+        (path / _ETCD_DATABASE_PATH).parent.mkdir(parents=True)
+        shutil.copy(self._etcd_directory / _ETCD_DATABASE_PATH, path / _ETCD_DATABASE_PATH)
+        return await self._read_records(path)
+
+    async def read_old_store(self) -> dict[str, Record]:
+        """Return the records that outlive a recovery; none if the old store is gone."""
+        path = self._sqlite_file or self._etcd_directory
+        if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
+            return {}
+        try:
+            records = await (self._read_records(path) if self._sqlite_file else self._read_etcd())
+        except OutdatedFileError:
+            return {}
+        except (UnavailableError, OSError) as error:
+            raise UnavailableError(
+                f"cannot read {path}: {error}. Choose another node, or move that path away to "
+                "recover without the list of credentials and the held uploads"
+            ) from error
+        try:
+            check_store_records(records, load_identity(self._config), str(path))
+        except ForeignClusterError as error:
+            raise ConflictError(f"{error}. Choose another node, or move that path away") from error
+        return records
+
+    def install_store(self) -> None:
+        path = self._sqlite_file or self._etcd_directory
+        if self._sqlite_file is not None:
+            for suffix in _SQLITE_SUFFIXES:
+                Path(f"{path}{suffix}").unlink(missing_ok=True)
+        elif path.exists():
+            path.rename(self._work_directory / "replaced")
+        self._new_path.replace(path)
+        sync_directory(path.parent)
+
+    async def build_store(self, epoch: int, values: Mapping[str, bytes]) -> TransactionResult:
+        """Write a new store with one transaction for each value, and return its catalog."""
+        if self._sqlite_file is not None:
+            # Its revisions exceed those of every earlier file, so nodes refuse all of those.
+            marked_revision = create_revision_marks(self._config).read_max_revision()
+            create_database(self._new_path, max(epoch, marked_revision))
+        async with self._open_store(self._new_path, epoch) as store:
+            for key, value in values.items():
+                await store.transact(puts={key: value})
+            return await store.transact(reads=[keys.CATALOG])

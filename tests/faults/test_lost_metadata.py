@@ -106,17 +106,19 @@ def open_cluster(tmp_path):
     wrapper.parent.mkdir()
     wrapper.write_text(
         "import os, sys\n"
-        "if 'node' in sys.orig_argv:\n"
+        "if 'refbank.server.main' in sys.orig_argv:\n"
         "    from refbank.server.merging.leases import Lease\n"
         "    acquire = Lease.acquire\n"
         "    async def acquire_unless_blocked(*arguments):\n"
         f"        is_blocked = os.path.exists({str(tmp_path / 'no-merges')!r})\n"
         "        return not is_blocked and await acquire(*arguments)\n"
         "    Lease.acquire = acquire_unless_blocked\n"
+        f"    open({str(tmp_path / 'wrapper-loaded')!r}, 'w').close()\n"
     )
     search_path = os.pathsep.join(filter(None, [str(wrapper.parent), os.getenv("PYTHONPATH")]))
     environment = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path), "PYTHONPATH": search_path}
-    return functools.partial(LocalCluster, tmp_path / "cluster", 3, environment=environment)
+    yield functools.partial(LocalCluster, tmp_path / "cluster", 3, environment=environment)
+    assert (tmp_path / "wrapper-loaded").exists()
 
 
 def is_listening(cluster, index):

@@ -34,3 +34,18 @@ These choices were reasoned and then fault-tested; the options that lost were no
 - **With 200 nodes, uploads collapsed into retries**: 20,000 cancelled connections for 7,200 uploads.
   Clients chose any endpoint, which forwarded the upload, and a 0.7 s health probe for each request
   made a busy client resend. Ledger calls now go to the storage group, with one probe for each node.
+
+## Each rule has a test that fails without it
+
+The commit, hold, restart and lease decisions are in `server/merging/decisions.py`. I disabled each rule
+once:
+
+| Rule | Failing test, in `tests/server/` |
+| --- | --- |
+| A retry holds acknowledgements | `test_publication.py`: an upload arrives in every round, on a real cluster |
+| A commit requires the pending key, the head, the lease token and the majority's disks (each alone) | `test_merge_decisions.py`: `test_a_commit_requires_its_lease_head_tail_and_disks` |
+| A lease is replaced by compare-and-swap | `test_only_one_node_replaces_a_lease_and_it_ends_the_hold` |
+| A merge starts only with a writable majority | `test_the_first_time_at_which_a_node_takes_the_lease` |
+
+The tests had passed without the hold because it protects progress (P5), not P1: without it the commit's condition
+still fails, and the tests' uploads always paused long enough for one to succeed.

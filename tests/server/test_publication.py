@@ -1,8 +1,6 @@
 """The acknowledgement hold, cancellation and cost sampling on a running cluster."""
 
 import itertools
-import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -18,6 +16,17 @@ pytestmark = pytest.mark.timeout(600)
 
 def create_noise(row_count, dimension, seed):
     return np.random.default_rng(seed).standard_normal((row_count, dimension), np.float32)
+
+
+def wait_until_stopped(failpoints):
+    """Return the process that reaches an armed failpoint."""
+    while not (paths := list(failpoints.glob("*.triggered"))):
+        time.sleep(0.05)
+    process = psutil.Process(int(paths[0].name.split(".")[1]))
+    while process.status() != psutil.STATUS_STOPPED:
+        time.sleep(0.01)
+    paths[0].unlink()
+    return process
 
 
 def test_a_version_is_committed_although_an_upload_arrives_in_every_round(tmp_path):
@@ -40,21 +49,16 @@ def test_a_version_is_committed_although_an_upload_arrives_in_every_round(tmp_pa
         armed_path.touch()
         acknowledged, uploads = [submit_rows(0, 1000)], []
         for round_number in itertools.count(1):
-            while not (paths := list(failpoints.glob("*.triggered"))):
-                time.sleep(0.05)
-            worker = psutil.Process(int(paths[0].name.split(".")[1]))
-            while worker.status() != psutil.STATUS_STOPPED:
-                time.sleep(0.01)
-            paths[0].unlink()
+            worker = wait_until_stopped(failpoints)
             if is_committed := client.get_status().part_types[0].version > 0:
-                os.kill(worker.pid, signal.SIGCONT)
+                worker.resume()
                 break
             assert round_number <= 8, "acknowledgements fail every commit"
             uploads.append(threads.submit(submit_rows, round_number))
             if wait(uploads[-1:], timeout=2).done:  # A held upload waits for the commit.
                 acknowledged.append(uploads[-1].result())
             armed_path.touch()
-            os.kill(worker.pid, signal.SIGCONT)
+            worker.resume()
 
         assert is_committed
         first_ids = client.list_contribution_ids("door", version=1)
@@ -65,7 +69,12 @@ def test_a_version_is_committed_although_an_upload_arrives_in_every_round(tmp_pa
 @pytest.fixture
 def cluster(tmp_path):
     """With one merge thread, 100,000 rows of noise take tens of seconds."""
-    with LocalCluster(tmp_path, 1, config_overrides={"merge_thread_count": 1}) as cluster:
+    with LocalCluster(
+        tmp_path / "cluster",
+        1,
+        config_overrides={"merge_thread_count": 1},
+        environment={FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path)},
+    ) as cluster:
         cluster.create_client().create_part_type("door", 256, 100_000)
         yield cluster
 
@@ -77,13 +86,13 @@ def submit_noise(client, station_id, sequence, row_count):
     )
 
 
-def test_a_retraction_cancels_the_merge_of_its_contribution(cluster):
+def test_a_retraction_cancels_the_merge_of_its_contribution(cluster, tmp_path):
     client = cluster.create_client()
-    costly = submit_noise(client, "faulty", 1, 150_000)
-    healthy = submit_noise(client, "healthy", 2, 100)
-    node = psutil.Process(cluster.get_process_id(0))
-    while not any("worker_main" in " ".join(child.cmdline()) for child in node.children()):
-        time.sleep(0.05)
+    (tmp_path / "merge-before-task.stop").touch()
+    with ThreadPoolExecutor(1) as threads:
+        upload = threads.submit(submit_noise, client, "faulty", 1, 150_000)
+        wait_until_stopped(tmp_path).resume()  # The merge has read the tail.
+    costly, healthy = upload.result(), submit_noise(client, "healthy", 2, 100)
     client.retract_contribution("door", costly.contribution_id, reason="noise")
     version = client.wait_until_published(healthy)
     assert client.get_manifest("door", version).row_count == 100

@@ -112,7 +112,7 @@ to a third of a shard, so compare them with the last column.
   acknowledged within 0.2 s, and the version took 54 s for an estimate of about 300 s.
 - 360 x 16,384 clustered rows into an empty bank on 6 cores: 410 s, in two versions of 256 and 104
   uploads. Only the limit on bytes refused any.
-@MORE@
+
 ## Not covered
 
 - The estimate omits retractions, the history that evicted rows covered, and other part types' merges on

@@ -20,6 +20,7 @@ from refbank.errors import RefbankError
 from refbank.search.cancellation import Cancellation
 from refbank.search.centers import CenterCodes
 from refbank.search.distances import compute_distances
+from refbank.search.layout import PANEL_AXES
 from refbank.search.part import Part
 from refbank.search.partition import CellModel, Indices, Partition
 from refbank.search.planes import Planes
@@ -64,13 +65,13 @@ def _find_faults() -> Iterator[str]:
     labels = np.repeat(np.arange(len(CELL_RANKS)), CELL_ROW_COUNTS)
     offsets = rng.standard_normal((len(labels), DIMENSION)) / np.arange(1, DIMENSION + 1) @ axes.T
     rows = (centers[labels] + offsets).astype(np.float32)
-    # The patches range from copies of rows to points that are far from every cell. Every second
-    # one deviates outside the bases, so that whole leaves reach the residual codes.
-    deviations = np.geomspace(1e-4, 1e3, PATCH_COUNT)[:, None]
+    # Half of the patches range from copies of rows to points that are far from every cell. The
+    # others extend their row's residual, so that the residual codes decide among whole leaves.
     first, second = rng.integers(len(rows), size=(2, PATCH_COUNT))
-    directions = offsets[second]
-    directions[::2] = rng.standard_normal((PATCH_COUNT // 2, DIMENSION)) / 4
-    patches = (rows[first] + deviations * directions).astype(np.float32)
+    residuals = offsets[first] @ axes[:, PANEL_AXES:] @ axes[:, PANEL_AXES:].T
+    deviations = np.geomspace(1e-4, 1e3, PATCH_COUNT)[:, None] * offsets[second]
+    deviations[::2] = 40 * residuals[::2] + rng.standard_normal(residuals[::2].shape)
+    patches = (rows[first] + deviations).astype(np.float32)
 
     wide_rows = rows.astype(np.float64)
     expected_ids = (np.square(wide_rows).sum(axis=1) - 2 * patches @ wide_rows.T).argmin(axis=1)

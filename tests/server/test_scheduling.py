@@ -109,6 +109,15 @@ def test_ordinary_stations_are_served_in_order_of_arrival():
     assert list(node.latencies) == flows
 
 
+def test_busy_part_types_of_one_credential_are_served_in_order_of_arrival():
+    node = SimulatedNode(2)
+    node.run(5.0, (0.004, Flow("shared", "live", "door")))
+    flows = [Flow("shared", "live", name) for name in 30 * ["door"] + 5 * ["hood", "door"]]
+    for flow in flows:
+        node.submit_search(flow)
+    assert [search.flow for search in node.queue.waiting] == flows
+
+
 @pytest.mark.parametrize("priority", ["live", "background"])
 def test_heavy_flow_progresses_while_ordinary_stations_overload_the_node(priority):
     node, heavy = SimulatedNode(1), Flow("heavy", priority, "door")

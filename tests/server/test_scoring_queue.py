@@ -8,6 +8,7 @@ import pytest
 
 from refbank.errors import OverloadedError
 from refbank.search import ExactIndex, search_indexes
+from refbank.search.cancellation import PAUSED_FLAG
 from refbank.search.threads import map_in_threads
 from refbank.server.scoring import executor
 from refbank.server.scoring.congestion import CongestionMonitor
@@ -99,11 +100,14 @@ def test_endless_search_pauses_for_a_part_and_stops_when_cancelled(indexes, slic
         finally:
             has_stopped.set()
 
+    def is_paused():
+        return endless.cancellation.flags[PAUSED_FLAG]
+
     async def run_searches():
         pool = SearchPool(1)
         task = start_search(pool, endless, search_forever)
         await asyncio.to_thread(has_started.wait)
-        assert await start_search(pool, PooledSearch(FLOW, 0.004), lambda: endless.is_paused)
+        assert await start_search(pool, PooledSearch(FLOW, 0.004), is_paused)
         task.cancel()
         await asyncio.to_thread(has_stopped.wait)
         assert pool.create_forecast(FLOW, 0.004).backlog_seconds == 0

@@ -6,7 +6,7 @@ See journal/scoring-queue.md.
 from __future__ import annotations
 
 # Backlogs, in seconds of work for each scoring thread.
-_CONGESTED_BACKLOG_SECONDS = 0.15
+CONGESTED_BACKLOG_SECONDS = 0.15
 _OVERLOAD_BACKLOG_SECONDS = 0.3
 _BURST_BACKLOG_SECONDS = 0.8
 
@@ -23,7 +23,7 @@ class CongestionMonitor:
         return max(self._congested_seconds - _RECOVERY_RATE * (now - self._congested_at), 0.0)
 
     def record_backlog(self, backlog_seconds: float, now: float) -> None:
-        if backlog_seconds > _CONGESTED_BACKLOG_SECONDS:
+        if backlog_seconds > CONGESTED_BACKLOG_SECONDS:
             added_seconds = min(now - self._congested_at, _SAMPLE_SECONDS)
             seconds = self._get_congested_seconds(now) + added_seconds
             self._congested_seconds, self._congested_at = min(seconds, 2 * _MAX_BURST_SECONDS), now

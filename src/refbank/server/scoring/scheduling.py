@@ -19,12 +19,12 @@ from dataclasses import dataclass, field
 from typing import Generic, NamedTuple, TypeVar
 
 from refbank.protocol.call_options import Priority
-from refbank.server.scoring.congestion import CongestionMonitor
+from refbank.server.scoring.congestion import CONGESTED_BACKLOG_SECONDS, CongestionMonitor
 
 # A load is in thread-seconds: pending searches, plus finished ones, which decay.
 _USAGE_DECAY_SECONDS = 2.0
 _ORDINARY_LOAD_SECONDS = 0.25  # 2 parts a second of 50 ms each, and one more pending
-_ORDINARY_SEARCH_COUNT = 8  # of one flow at a time: the cameras of a line trigger together
+_ORDINARY_SEARCH_COUNT = 8  # of a credential at a time: the cameras of a line trigger together
 # Each doubling of the excess load, in this unit, delays a search by 1 s. A search that has run for
 # this long also falls behind, by 1 s for each further unit.
 _LOAD_UNIT_SECONDS = 0.1
@@ -90,6 +90,7 @@ class _Load:
 class Forecast(NamedTuple):
     """What a new search would meet, counting only the searches that are ahead of it."""
 
+    account_start: float  # without the delay for the flow's own queue
     virtual_start: float
     backlog_seconds: float  # for each thread
     is_saturated: bool  # enough searches are ahead to refuse it if the backlog is too long
@@ -169,18 +170,27 @@ class SearchQueue(Generic[S]):
         """Return the load of the flow's credential at that priority, and the flow's own."""
         return self._loads[flow[:2]], self._loads[flow]
 
+    def _compute_account_delay(self, flow: Flow, estimated_seconds: float, now: float) -> float:
+        account = self._loads[flow[:2]]
+        load_seconds = account.get_used_seconds(now) + account.pending_seconds + estimated_seconds
+        # A flood shows in its number of searches before it shows in their time.
+        burst_seconds = max(_ORDINARY_SEARCH_COUNT, 2 * self.thread_count) * estimated_seconds
+        counted_seconds = (account.search_count + 1) * estimated_seconds
+        return (
+            compute_delay(load_seconds, _ORDINARY_LOAD_SECONDS)
+            + compute_delay(counted_seconds, min(burst_seconds, _ORDINARY_LOAD_SECONDS))
+            + (_BACKGROUND_DELAY_SECONDS if flow.priority == "background" else 0.0)
+        )
+
     def create_forecast(self, flow: Flow, estimated_seconds: float, now: float) -> Forecast:
         account, own = self._list_loads(flow)
-        account_seconds = account.get_used_seconds(now) + account.pending_seconds
-        delay_seconds = compute_delay(account_seconds + estimated_seconds, _ORDINARY_LOAD_SECONDS)
-        # The flow's own queue separates the part types of stations that share a credential.
-        burst_seconds = max(_ORDINARY_SEARCH_COUNT, 2 * self.thread_count) * estimated_seconds
-        delay_seconds += compute_delay(
-            own.pending_seconds + estimated_seconds, min(burst_seconds, _ORDINARY_LOAD_SECONDS)
+        delay_seconds = self._compute_account_delay(flow, estimated_seconds, now)
+        account_start = max(now + delay_seconds, account.last_virtual_start)
+        # The part types of one credential stay in order of arrival, until one congests the node.
+        flow_delay_seconds = compute_delay(
+            own.pending_seconds + estimated_seconds, CONGESTED_BACKLOG_SECONDS * self.thread_count
         )
-        if flow.priority == "background":
-            delay_seconds += _BACKGROUND_DELAY_SECONDS
-        start = max(now + delay_seconds, own.last_virtual_start)
+        start = max(account_start + flow_delay_seconds, own.last_virtual_start)
 
         search_count = slice_count = 0
         seconds = 0.0
@@ -203,6 +213,7 @@ class SearchQueue(Generic[S]):
         is_excessive = has_neighbor and delay_seconds >= _BACKGROUND_DELAY_SECONDS
         is_delayed = start > now + _PREEMPTION_SECONDS
         return Forecast(
+            account_start=account_start,
             virtual_start=start,
             backlog_seconds=max(seconds, own.pending_seconds) / self.thread_count,
             is_saturated=is_saturated,
@@ -217,10 +228,12 @@ class SearchQueue(Generic[S]):
         search.virtual_start, search.is_excessive = forecast.virtual_start, forecast.is_excessive
         if not forecast.is_delayed:
             self._last_undelayed = (search.flow.credential_id, now)
-        for load in self._list_loads(search.flow):
+        account, own = self._list_loads(search.flow)
+        account.last_virtual_start = forecast.account_start
+        own.last_virtual_start = forecast.virtual_start
+        for load in (account, own):
             load.pending_seconds += search.estimated_seconds
             load.search_count += 1
-        self._loads[search.flow].last_virtual_start = search.virtual_start
         if search.may_use_last_thread:
             self._reserved_until = now + _ACTIVITY_SECONDS
         bisect.insort_right(self.waiting, search, key=_get_start)

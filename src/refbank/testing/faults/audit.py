@@ -52,9 +52,9 @@ def wait_until_resolved(promise: str, list_problems: Callable[[], list[str]]) ->
         time.sleep(_POLL_INTERVAL_SECONDS)
 
 
-def publish_probe(client: RecordingClient, part_type: WorkloadPartType) -> int:
+def publish_probe(client: RecordingClient, part_type: WorkloadPartType, row_count: int = 4) -> int:
     """Submit a contribution, wait for its version, score on that, and return its number."""
-    vectors = part_type.sample_vectors(np.random.default_rng(), 4)
+    vectors = part_type.sample_vectors(np.random.default_rng(), row_count)
     with require_success("P5", f"publishing to part_type={part_type.name}"):
         try:
             receipt = client.submit_contribution(

@@ -23,6 +23,7 @@ def _list_held(testbed: FaultTestbed, station_id: str) -> list[HeldContribution]
 def break_camera(testbed: FaultTestbed) -> None:
     """Two summaries are held and outlive a minority; then one is approved and one rejected."""
     client, rng = testbed.client, np.random.default_rng(testbed.rng.getrandbits(32))
+    audit.publish_probe(client, INSPECTED, INSPECTED.capacity)  # Screening needs accepted rows.
     directory = testbed.rng.choice(testbed.plants).directory
     with (
         audit.require_success("P1", "reviewing a faulty station"),

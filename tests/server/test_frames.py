@@ -11,6 +11,7 @@ import pytest
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.transport import NodeUnreachableError, Transport
+from refbank.server.api.shard_scores import OpenRequests
 from refbank.testing import LocalCluster
 
 BANK = np.eye(4, dtype=np.float32)
@@ -123,3 +124,12 @@ def test_each_patch_ignores_its_excluded_row(cluster, monkeypatch, uses_gateway)
     for invalid_ids in ([[0, 1, 2, 3], [1, 0, 3, 2]], [0], [0.5] * 4, [0] * 12):
         with pytest.raises(InvalidInputError, match=r"expected integers of shape \(4,\)"):
             client.score_patches("p", BANK, excluded_vector_ids=invalid_ids)
+
+
+def test_flood_counts_as_one_request_in_the_probes_of_other_credentials():
+    requests = OpenRequests()
+    for credential_id in ["healthy", "finished", *50 * ["faulty"]]:
+        requests.add_request(credential_id)
+    requests.remove_request("finished")
+    assert requests.count_competitors("healthy") == 1
+    assert requests.count_competitors("faulty") == 50

@@ -37,6 +37,8 @@ from refbank.server.node import Node
 from refbank.server.scoring.scheduling import Flow
 from refbank.server.scoring.service import check_query
 
+# A connection then yields the event loop, which would otherwise read up to 32 buffers from it.
+_MAX_TURN_BYTES = 2**20
 _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
 _EXTENSION_DECODER = msgspec.json.Decoder(Extension)
 _UPGRADE_RESPONSE = (
@@ -55,10 +57,30 @@ def _decode_header(frame: Frame) -> tuple[ShardRequest | None, Extension]:
         raise InvalidInputError(f"invalid frame header: {error}") from error
 
 
+class OpenRequests:
+    """The requests that are being received or searched."""
+
+    def __init__(self) -> None:
+        self._counts: dict[str, int] = {}
+
+    def add_request(self, credential_id: str) -> None:
+        self._counts[credential_id] = self._counts.get(credential_id, 0) + 1
+
+    def remove_request(self, credential_id: str) -> None:
+        self._counts[credential_id] -= 1
+        if self._counts[credential_id] == 0:
+            del self._counts[credential_id]
+
+    def count_competitors(self, credential_id: str) -> int:
+        """For one of the credential's open requests. Another credential counts once, so that its
+        flood cannot make a probe refuse this one."""
+        return self._counts[credential_id] - 1 + len(self._counts) - 1
+
+
 class ShardScoreApi:
     def __init__(self, node: Node) -> None:
         self.node = node
-        self.request_count = 0  # that are being received or searched
+        self.open_requests = OpenRequests()
 
     def list_endpoints(self) -> list[Endpoint]:
         return [Endpoint("GET", SHARD_SCORES_PATH, self.score_shards, EVERYONE)]
@@ -88,13 +110,14 @@ class _Session:
         credential: Credential,
         reservation: Reservation,
     ) -> None:
-        self._api, self._node, self._scoring = api, api.node, api.node.scoring
+        self._node, self._scoring = api.node, api.node.scoring
+        self._open_requests = api.open_requests
         self._stream, self._credential, self._reservation = stream, credential, reservation
         self._deadline = Deadline()
         self._last_part_type = ""  # for probes that name none
         # Of the current frame:
         self._is_counted = False
-        self._unreserved_bytes = 0
+        self._unreserved_bytes = self._turn_bytes = 0
         self._refusal: OverloadedError | None = None
 
     async def answer_frames(self) -> None:
@@ -111,20 +134,24 @@ class _Session:
                 finally:
                     self._reservation.release_bytes()
                     self._reservation.credential_id = self._credential.credential_id
-                    self._api.request_count -= self._is_counted
+                    if self._is_counted:
+                        self._open_requests.remove_request(self._credential.credential_id)
                     self._is_counted, self._refusal = False, None
 
     def _record_piece(self, byte_count: int) -> bool:
         """Return whether the stream may receive more of the frame."""
-        self._api.request_count += not self._is_counted
-        self._is_counted = True
+        if not self._is_counted:
+            self._is_counted = True
+            self._open_requests.add_request(self._credential.credential_id)
+        self._turn_bytes += byte_count
         self._deadline.record_bytes(byte_count)
         if self._refusal is None and not self._reservation.try_reserve_bytes(byte_count):
             self._unreserved_bytes = byte_count
-        return self._unreserved_bytes == 0
+        return self._unreserved_bytes == 0 and self._turn_bytes < _MAX_TURN_BYTES
 
     async def _receive_frame(self) -> Frame:
         while True:
+            self._turn_bytes = 0
             frame = await self._stream.read_frame(self._record_piece)
             if self._unreserved_bytes:
                 self._deadline.set_time(None)  # The node, not the caller, delays the frame.
@@ -149,7 +176,8 @@ class _Session:
         name = part_type or self._last_part_type
         known_name = name if name in self._node.catalog.part_types else ""
         flow = Flow(options.caller.credential_id, options.priority, known_name)
-        return await self._scoring.executor.measure_backlog(flow, self._api.request_count - 1)
+        request_count = self._open_requests.count_competitors(self._credential.credential_id)
+        return await self._scoring.executor.measure_backlog(flow, request_count)
 
     async def _create_reply(self) -> tuple[msgspec.Struct, list[bytes]]:
         started_at, status = None, 200

@@ -1,0 +1,32 @@
+import asyncio
+import socket
+
+import pytest
+import uvloop
+
+from refbank.protocol.frames import FrameStream
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_interrupted_frame_is_continued_or_skipped(is_discarded):
+    body = bytes(range(256)) * 2**13
+
+    async def open_stream(end):
+        loop = asyncio.get_running_loop()
+        return FrameStream((await loop.create_connection(asyncio.Protocol, sock=end))[0])
+
+    async def exchange_frames():
+        sender, receiver = [await open_stream(end) for end in socket.socketpair()]
+        reading = receiver.read_frame(lambda _: False)
+        sender.write_frame(b"first", [body])
+        assert await reading is None and not receiver.transport.is_reading()
+        if is_discarded:
+            receiver.discard_frame()
+        assert await receiver.read_frame() == ((b"", b"") if is_discarded else (b"first", body))
+        reading = receiver.read_frame()
+        sender.write_frame(b"second", [b"body"])
+        assert await reading == (b"second", b"body")
+        for stream in (sender, receiver):
+            stream.transport.abort()
+
+    uvloop.run(exchange_frames())

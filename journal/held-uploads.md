@@ -57,6 +57,9 @@ Repair fetches held blobs but does not insist on them, since a concurrent review
 every node is up and none has the blob, an approval forgets the upload, and the station sends it
 again. Otherwise a lost blob would leave an upload that can never be approved.
 
+Holds first had to leave a fixed 1 GiB free. On the fault campaign's disks of 768 MiB, nothing could
+then be held at all, so they now respect the reserve that compactions use, which scales with the disk.
+
 ## One outcome
 
 A hold, an acknowledgement and a rejection are each one transaction, conditional on the held key,

@@ -118,9 +118,9 @@ def test_many_stations_share_a_bounded_quota(count, row_count):
 
 
 def test_held_uploads_leave_disk_space_to_acknowledgements():
-    check_quota(HELD, [], DIMENSION, limits.MIN_FREE_DISK_BYTES + 4 * DIMENSION)
-    with pytest.raises(errors.ReviewQuotaError, match="bytes free"):
-        check_quota(HELD, [], DIMENSION, limits.MIN_FREE_DISK_BYTES)
+    check_quota(HELD, [], DIMENSION, 4 * DIMENSION)
+    with pytest.raises(errors.ReviewQuotaError, match="reserved"):
+        check_quota(HELD, [], DIMENSION, 4 * DIMENSION - 1)
 
 
 def test_signature_is_valid_only_for_its_contribution_and_key():

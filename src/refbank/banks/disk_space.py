@@ -19,10 +19,20 @@ def estimate_base_bytes(row_count: int, dimension: int) -> int:
     return row_count * (5 * dimension + 100)
 
 
+def _compute_reserve_bytes(disk_bytes: int) -> int:
+    return int(min(_RESERVE_FRACTION * disk_bytes, _MAX_RESERVE_BYTES))
+
+
+def measure_spare_bytes(directory: Path) -> int:
+    """Return the free bytes beyond the reserve."""
+    usage = shutil.disk_usage(directory)
+    return usage.free - _compute_reserve_bytes(usage.total)
+
+
 def check_spare_space(directory: Path, byte_count: int) -> None:
     """Raise InsufficientSpaceError unless writing `byte_count` bytes leaves the reserve free."""
     usage = shutil.disk_usage(directory)
-    reserve_bytes = int(min(_RESERVE_FRACTION * usage.total, _MAX_RESERVE_BYTES))
+    reserve_bytes = _compute_reserve_bytes(usage.total)
     if byte_count + reserve_bytes > usage.free:
         raise InsufficientSpaceError(
             f"the disk has {usage.free / 1e6:,.0f} MB free; compaction needs "

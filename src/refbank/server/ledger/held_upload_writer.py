@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import shutil
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
+from refbank.banks.disk_space import measure_spare_bytes
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.cluster import keys
@@ -69,8 +69,8 @@ class HeldUploadWriter:
         if any(item.contribution_id == review.contribution_id for item in held):
             return
         blobs = self._archive.store.blobs
-        disk = await asyncio.to_thread(shutil.disk_usage, blobs.directory)
-        check_quota(review, held, self._archive.part_type.dimension, disk.free)
+        spare_bytes = await asyncio.to_thread(measure_spare_bytes, blobs.directory)
+        check_quota(review, held, self._archive.part_type.dimension, spare_bytes)
         blob = await asyncio.to_thread(
             held_uploads.write_held_blob, blobs, upload.contribution_id, vectors
         )

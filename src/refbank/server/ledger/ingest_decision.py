@@ -29,7 +29,6 @@ MAX_HELD_COUNT_PER_STATION = 100
 MAX_HELD_BYTES_PER_STATION = MAX_CONTRIBUTION_BYTES
 MAX_HELD_COUNT_PER_PART_TYPE = 2000
 MAX_HELD_BYTES_PER_PART_TYPE = 16 * MAX_HELD_BYTES_PER_STATION
-MIN_FREE_DISK_BYTES = 2**30  # left to acknowledgements and merges
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -114,7 +113,7 @@ def _find_exceeded_limit(
     candidate: HeldContribution,
     held: Sequence[HeldContribution],
     row_bytes: int,
-    free_disk_bytes: int,
+    spare_disk_bytes: int,
 ) -> str | None:
     own = [item for item in held if item.station_id == candidate.station_id]
     for owner, items, max_count, max_bytes in (
@@ -127,8 +126,8 @@ def _find_exceeded_limit(
                 f"the {owner} already has {len(items)} held uploads of {held_bytes} bytes "
                 f"(limits: {max_count} uploads, {max_bytes} bytes)"
             )
-    if free_disk_bytes - row_bytes * candidate.row_count < MIN_FREE_DISK_BYTES:
-        return f"the data disk has only {free_disk_bytes} bytes free"
+    if row_bytes * candidate.row_count > spare_disk_bytes:
+        return "the data disk's remaining space is reserved for acknowledgements"
     return None
 
 
@@ -136,10 +135,10 @@ def check_quota(
     candidate: HeldContribution,
     held: Sequence[HeldContribution],
     dimension: int,
-    free_disk_bytes: int,
+    spare_disk_bytes: int,
 ) -> None:
     """Raise ReviewQuotaError unless `candidate` fits beside the part type's `held` uploads."""
-    if limit := _find_exceeded_limit(candidate, held, 4 * dimension, free_disk_bytes):
+    if limit := _find_exceeded_limit(candidate, held, 4 * dimension, spare_disk_bytes):
         raise ReviewQuotaError(
             f"contribution_id={candidate.contribution_id} of part_type={candidate.part_type!r} "
             f"needs a review: {candidate.reason}. It was not stored, because {limit}; send it "

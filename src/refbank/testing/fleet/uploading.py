@@ -41,21 +41,20 @@ def _submit_fill_contribution(
     part_type_index, station_index = job
     workload = load_workload(scenario, part_type_index)
     vectors = workload.create_fill_contribution(station_index)
-    client, name = _get_process_client(config), scenario.format_part_type(part_type_index)
+    submit = functools.partial(
+        _get_process_client(config).submit_contribution,
+        scenario.format_part_type(part_type_index),
+        vectors,
+        station_id=format_station_id(station_index),
+        sequence=0,
+        extractor_id=workload.extractor_id,
+        timeout_seconds=_FILL_TIMEOUT_SECONDS,
+    )
     started_at = time.time()
     try:
-        return started_at, client.submit_contribution(
-            name,
-            vectors,
-            station_id=format_station_id(station_index),
-            sequence=0,
-            extractor_id=workload.extractor_id,
-            timeout_seconds=_FILL_TIMEOUT_SECONDS,
-        )
-    except HeldForReviewError as error:
-        return started_at, client.approve_contribution(
-            name, error.contribution_id, timeout_seconds=_FILL_TIMEOUT_SECONDS
-        )
+        return started_at, submit()
+    except HeldForReviewError:
+        return started_at, submit(skip_review=True)
 
 
 def fill_part_types(
@@ -151,11 +150,8 @@ class _UploadLoad:
             async with self._slots:
                 try:
                     receipt = await submit()
-                except HeldForReviewError as error:
-                    was_held = True
-                    receipt = await self._client.approve_contribution(
-                        name, error.contribution_id, timeout_seconds=PUBLICATION_TIMEOUT_SECONDS
-                    )
+                except HeldForReviewError:
+                    receipt, was_held = await submit(skip_review=True), True
                 acknowledgement_seconds = run.get_seconds() - upload.scheduled_seconds
                 if upload.is_resent and await submit() != receipt:
                     self.recording.violations.append(f"a resend did not return {receipt}")

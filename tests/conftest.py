@@ -1,5 +1,6 @@
 """Fixtures for the end-to-end tests of the command line and the HTTP API."""
 
+import inspect
 import io
 import pickle
 import secrets
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import pytest
+import uvloop
 from hypothesis import HealthCheck, settings
 
 from refbank.protocol.ledger import Receipt
@@ -15,6 +17,15 @@ from refbank.protocol.ledger import Receipt
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("thorough", settings.get_profile("untimed"), max_examples=20_000)
 settings.load_profile("untimed")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    if not inspect.iscoroutinefunction(pyfuncitem.obj):
+        return None
+    names = inspect.signature(pyfuncitem.obj).parameters
+    uvloop.run(pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names}))
+    return True
 
 
 def encode_npy(array, **options):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import inspect
 import shutil
 import signal
 from urllib.parse import urlsplit
@@ -10,7 +9,6 @@ from urllib.parse import urlsplit
 import msgspec
 import psutil
 import pytest
-import uvloop
 from aiohttp import web
 
 from refbank.deployment.cluster_directory import ClusterDirectory
@@ -25,15 +23,6 @@ from refbank.server.cluster import keys
 from refbank.server.config import read_node_config
 
 TIMEOUT_SECONDS = 180
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_pyfunc_call(pyfuncitem):
-    if not inspect.iscoroutinefunction(pyfuncitem.obj):
-        return None
-    names = inspect.signature(pyfuncitem.obj).parameters
-    uvloop.run(pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names}))
-    return True
 
 
 @web.middleware

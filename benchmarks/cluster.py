@@ -23,13 +23,13 @@ from refbank.cli.output import print_fields
 from refbank.coreset import select_greedy
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.search import ExactIndex, search_indexes
+from refbank.simulation.mixture import PROFILES
+from refbank.simulation.report import create_report, summarize_report
+from refbank.simulation.scenario import Scenario, override_scenario
+from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.uploading import fill_part_types
+from refbank.simulation.workloads import load_workload
 from refbank.testing import LocalCluster
-from refbank.testing.fleet.report import create_report, summarize_report
-from refbank.testing.fleet.scenario import Scenario, override_scenario
-from refbank.testing.fleet.simulation import simulate_fleet
-from refbank.testing.fleet.uploading import fill_part_types
-from refbank.testing.fleet.workloads import load_workload
-from refbank.testing.mixture import PROFILES
 
 CONTRIBUTION_COUNT = 720
 LEVEL_COUNT = 5

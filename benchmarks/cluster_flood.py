@@ -26,11 +26,11 @@ from cluster import (
 
 from refbank import Client
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.testing.fleet.processes import create_process_pool
-from refbank.testing.fleet.report import create_report
-from refbank.testing.fleet.scenario import override_scenario
-from refbank.testing.fleet.simulation import simulate_fleet
-from refbank.testing.fleet.uploading import fill_part_types
+from refbank.simulation.processes import create_process_pool
+from refbank.simulation.report import create_report
+from refbank.simulation.scenario import override_scenario
+from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.uploading import fill_part_types
 
 UPLOAD_BUDGET_ROW_COUNT = 16_384
 MAX_PUBLICATION_SECONDS = 900

@@ -21,8 +21,8 @@ from cluster import (
 )
 
 from refbank.banks.compaction import needs_compaction, needs_new_router
-from refbank.testing.fleet.scenario import format_station_id
-from refbank.testing.fleet.workloads import load_workload
+from refbank.simulation.scenario import format_station_id
+from refbank.simulation.workloads import load_workload
 
 STATIONS_PER_PART_TYPE = 24
 

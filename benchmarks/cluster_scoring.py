@@ -16,11 +16,11 @@ import numpy as np
 from cluster import CORE_COUNT, add_bank_options, create_scenario, open_cluster
 
 from refbank.search import ExactIndex
-from refbank.testing.fleet.report import compute_latencies_ms, compute_percentiles, create_report
-from refbank.testing.fleet.scenario import override_scenario
-from refbank.testing.fleet.simulation import simulate_fleet
-from refbank.testing.fleet.uploading import fill_part_types
-from refbank.testing.fleet.workloads import load_workload
+from refbank.simulation.report import compute_latencies_ms, compute_percentiles, create_report
+from refbank.simulation.scenario import override_scenario
+from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.uploading import fill_part_types
+from refbank.simulation.workloads import load_workload
 
 CLUSTER_SIZE = 5
 LOAD_FRACTION = 0.7

@@ -17,7 +17,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks import coreset_sections as sections
 from benchmarks.coreset_workloads import LOW_DIMENSIONAL_NAMES, get_display_name
 from refbank.coreset import select_greedy
-from refbank.testing.mixture import PROFILES
+from refbank.simulation.mixture import PROFILES
 
 FEATURES = "features"  # stands for the file of --features
 HIGH_DIMENSIONAL = [*PROFILES, FEATURES]

@@ -14,7 +14,7 @@ from refbank.coreset import (
 )
 from refbank.protocol.messages import DEFAULT_EPSILON
 from refbank.search import ExactIndex, search_indexes
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 
 HELD_OUT_COUNT = 20_000
 LOW_DIMENSIONAL_NAMES = {"chain": 1, "plane": 2}

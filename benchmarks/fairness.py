@@ -25,8 +25,8 @@ import uvloop
 from fairness_faults import FAULTS, STATION_ID, FaultyStation, run_fault
 
 from refbank.errors import UnavailableError
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import PROFILES, Mixture
 
 PART_TYPES = ("same", "other")
 PART_INTERVAL_SECONDS = 0.5

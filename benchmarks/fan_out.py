@@ -15,13 +15,13 @@ import time
 import numpy as np
 import uvloop
 
-from refbank.client.fan_out import request_shard_scores
 from refbank.protocol.messages import PartTypeSettings, Route
 from refbank.protocol.npy import encode_array
 from refbank.protocol.scores import ScoreQuery, ScoreResult, ShardRequest
 from refbank.protocol.transport import Transport
+from refbank.scoring.remote.fan_out import request_shard_scores
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import PROFILES, Mixture
 
 SHARD_COUNT = 4
 PATH = "/v1/part-types/bank"

@@ -22,8 +22,8 @@ import uvloop
 
 from refbank.cli.output import print_table
 from refbank.protocol.limits import MAX_SCORE_BYTES
+from refbank.simulation.mixture import DIMENSION, Mixture
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import DIMENSION, Mixture
 
 PART_TYPE = "door-panel"
 SCHEMES = ("http", "https")

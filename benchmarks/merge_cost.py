@@ -19,7 +19,7 @@ from refbank.banks.costs import estimate_merge_seconds
 from refbank.banks.tasks import Leaf
 from refbank.cores import count_available_cores
 from refbank.protocol.ledger import Retraction
-from refbank.testing.mixture import DIMENSION, PROFILES, Mixture
+from refbank.simulation.mixture import DIMENSION, PROFILES, Mixture
 
 UPLOAD_ROW_COUNT = 16_384
 RNG = np.random.default_rng(0)

@@ -11,7 +11,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from refbank.testing.mixture import PROFILES
+from refbank.simulation.mixture import PROFILES
 
 
 def list_commands(size, features, output_directory):

@@ -16,9 +16,9 @@ import numpy as np
 import uvloop
 
 from refbank.protocol.config_files import read_config_file
-from refbank.testing.fleet.report import compute_percentiles
-from refbank.testing.fleet.scenario import Scenario, override_scenario
-from refbank.testing.fleet.schedule import get_station_slice, schedule_parts
+from refbank.simulation.report import compute_percentiles
+from refbank.simulation.scenario import Scenario, override_scenario
+from refbank.simulation.schedule import get_station_slice, schedule_parts
 
 PORT = 7710
 REQUEST = random.randbytes(800 * 256 * 4)

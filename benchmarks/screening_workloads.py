@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 
 WORKLOAD_NAMES = [*PROFILES, "tile"]
 

@@ -25,8 +25,8 @@ from search_workloads import (
 from threadpoolctl import threadpool_limits
 
 from refbank.search import ExactIndex, compile_kernels, compute_distances
-from refbank.search.workspace import collect_counters
-from refbank.testing.mixture import PROFILES
+from refbank.search.cpu.query.workspace import collect_counters
+from refbank.simulation.mixture import PROFILES
 
 KINDS = ("raw", "merged")
 VERDICT_TOP_COUNT = 5

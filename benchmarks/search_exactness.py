@@ -10,8 +10,8 @@ import numpy as np
 from search_workloads import create_workload, scan_with_numpy
 
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.compiler import INSTRUCTION_SET
-from refbank.testing.mixture import PROFILES
+from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
+from refbank.simulation.mixture import PROFILES
 
 ROW_COUNT = 2_000_000
 PART_COUNT = 4

@@ -20,8 +20,8 @@ from threadpoolctl import threadpool_limits
 
 from refbank.banks.layout import train_router
 from refbank.search import ExactIndex, compile_kernels, search_indexes
-from refbank.search.compiler import INSTRUCTION_SET
-from refbank.search.workspace import collect_counters
+from refbank.search.cpu.query.workspace import collect_counters
+from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 
 SHARD_COUNT = 4
 ROUTER_SAMPLE_ROWS = 2**19

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from refbank.search import compute_distances, search_indexes
-from refbank.testing.mixture import DIMENSION, PATCHES_PER_IMAGE, PROFILES, Mixture
+from refbank.simulation.mixture import DIMENSION, PATCHES_PER_IMAGE, PROFILES, Mixture
 
 STATION_COUNT = 24
 DEFECT_PATCH_COUNT = 40

@@ -19,8 +19,8 @@ import numpy as np
 from refbank import Client, Station
 from refbank.coreset import select_greedy
 from refbank.search import ExactIndex
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import PROFILES, Mixture
 
 HELD_OUT_COUNT = 10_000
 MAX_SETTLING_ROUND_COUNT = 50

@@ -17,8 +17,8 @@ from pathlib import Path
 import numpy as np
 
 from refbank import Station
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.testing import LocalCluster
-from refbank.testing.mixture import PROFILES, Mixture
 
 BATCH_SIZE = 57_600
 PART_INTERVAL_SECONDS = 0.5

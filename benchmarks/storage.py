@@ -25,7 +25,7 @@ from refbank.protocol.ledger import Contribution, Receipt, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import DEFAULT_EPSILON, PartType
 from refbank.search import ExactIndex, compile_kernels, search_indexes
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.vectors import Vectors, compute_vectors_digest
 
 T = TypeVar("T")

@@ -2,8 +2,8 @@
 
     PYTHONPATH=benchmarks python experiments/station_filter.py WORKLOAD POLICY ...
 
-A policy is a JSON object with fields of `Policy`; '{}' sends no witnesses. The product's is like
-'{"max_risk": 1.25, "slope": 0.6, "safe_gap": 1.1, "witness_ratio": 2, "adapts": true}'.
+A policy is a JSON object with fields of `Policy`; '{}' sends no others. The product's is like
+'{"max_risk": 1.25, "slope": 0.6, "safe_gap": 1.1, "redundancy": 2, "adapts": true}'.
 See journal/station-filter.md.
 """
 
@@ -34,12 +34,12 @@ class Policy:
     """Distances are multiples of the separation; d1 and d2 are those to the two nearest rows."""
 
     scale: float = 1.0  # the filter threshold
-    max_risk: float = np.inf  # a patch with a larger min(d2, 1 + slope * d1) is a witness
+    max_risk: float = np.inf  # a patch with a larger min(d2, 1 + slope * d1) is sent
     slope: float = 1e6
     adapts: bool = False  # lower max_risk by the share of the new patches that is required
-    safe_gap: float = np.inf  # no witness has a larger d2 - d1
-    max_row_gap: float = np.inf  # no witness's row is farther from all other rows
-    witness_ratio: int = 10**6  # witnesses for each required patch, riskiest first
+    safe_gap: float = np.inf  # no such patch has a larger d2 - d1
+    max_row_gap: float = np.inf  # no such patch's row is farther from all other rows
+    redundancy: int = 10**6  # redundant patches for each required patch, riskiest first
 
 
 class Simulation:
@@ -86,9 +86,9 @@ class Simulation:
             )
             required = rows[result.selected_indices]
             max_risk = policy.max_risk - policy.adapts * min(len(required) / BATCH_SIZE, 1)
-            exposed = np.setdiff1d(withheld[risks[withheld] > max_risk], required)
-            order = np.argsort(-risks[exposed])[: policy.witness_ratio * len(required)]
-            selected += [required, exposed[order]]
+            at_risk = np.setdiff1d(withheld[risks[withheld] > max_risk], required)
+            order = np.argsort(-risks[at_risk])[: policy.redundancy * len(required)]
+            selected += [required, at_risk[order]]
         new = np.unique(np.concatenate(selected))
         self.is_sent[new], self.sent = True, np.concatenate([self.sent, new])
         if len(new):

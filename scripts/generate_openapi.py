@@ -112,8 +112,8 @@ OPERATIONS = {
     ),
     "check_admission": Operation(
         "Answer 429 if the merge backlog has no room for row_count rows. Nothing is reserved.",
-        contributions.Admission,
-        query=contributions.Admission,
+        contributions.Rejoin,
+        query=contributions.Rejoin,
     ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "

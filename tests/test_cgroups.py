@@ -8,7 +8,7 @@ from refbank import cgroups
 from refbank.cores import count_available_cores
 from refbank.errors import UnavailableError
 from refbank.memory import read_available_memory_bytes, read_total_memory_bytes
-from refbank.server.scoring.memory import MemoryGuard
+from refbank.scoring.local.memory import MemoryGuard
 
 GIB = 2**30
 

@@ -39,6 +39,11 @@ def test_packages_import_only_those_above_them_in_the_architecture_guide():
         assert not list_imported_packages(path) & set(layers), path
 
 
+def test_only_the_demo_imports_the_testing_package():
+    for path in (SOURCE_DIRECTORY / "cli").glob("*.py"):
+        assert "testing" not in list_imported_packages(path), path
+
+
 def test_links_between_documents_resolve():
     broken_links = []
     for pattern in ("*.md", "docs/*.md", "journal/*.md"):

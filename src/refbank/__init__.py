@@ -7,9 +7,9 @@ from refbank import errors
 
 if TYPE_CHECKING:
     from refbank.client.async_client import AsyncClient
-    from refbank.client.station import Station, Verdict
     from refbank.client.sync_client import Client
     from refbank.protocol.scores import ScoreResult
+    from refbank.station import Station, Verdict
 
 __all__ = ["AsyncClient", "Client", "ScoreResult", "Station", "Verdict", "errors"]
 
@@ -18,8 +18,8 @@ _MODULES = {
     "AsyncClient": "refbank.client.async_client",
     "Client": "refbank.client.sync_client",
     "ScoreResult": "refbank.protocol.scores",
-    "Station": "refbank.client.station",
-    "Verdict": "refbank.client.station",
+    "Station": "refbank.station",
+    "Verdict": "refbank.station",
 }
 
 

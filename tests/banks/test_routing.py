@@ -7,7 +7,7 @@ from refbank.banks.layout import train_router
 from refbank.errors import InvalidInputError
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.protocol.routing import Router
-from refbank.testing.mixture import Mixture
+from refbank.simulation.mixture import Mixture
 
 
 @settings(max_examples=300, deadline=None)

@@ -4,12 +4,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from refbank.client import fan_out
-from refbank.client.failover import NodeHealth
 from refbank.errors import InvalidInputError, OverloadedError
 from refbank.protocol.call_options import CallOptions, select_priority
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.messages import Credential, Replica
 from refbank.protocol.scores import ScoreQuery, ShardReply
+from refbank.scoring.remote import fan_out
 
 
 def test_only_a_bulk_call_is_background_by_default():

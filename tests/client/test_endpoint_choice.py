@@ -6,12 +6,12 @@ from unittest.mock import AsyncMock
 import msgspec
 import numpy as np
 
-from refbank.client.connection import Connection
-from refbank.client.scorer import Scorer
 from refbank.errors import UnavailableError
+from refbank.protocol.connection import Connection
 from refbank.protocol.messages import PartType, Replica, Route
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
+from refbank.scoring.remote.scorer import Scorer
 
 PART_TYPE = PartType(
     name="door",
@@ -49,7 +49,7 @@ def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable
 
 
 def test_unused_endpoint_is_asked_while_the_route_of_the_used_one_lacks_a_shard(monkeypatch):
-    monkeypatch.setattr("refbank.client.scorer._MIN_REFRESH_INTERVAL_SECONDS", 0.0)
+    monkeypatch.setattr("refbank.scoring.remote.scorer._MIN_REFRESH_INTERVAL_SECONDS", 0.0)
     body, requested_urls = msgspec.json.encode(msgspec.structs.replace(ROUTE, replicas=())), []
 
     async def request_once(method, path, first_url):

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from refbank.client.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.protocol.transport import NodeUnreachableError
 
 

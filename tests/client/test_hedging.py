@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from refbank.client import fan_out, replicas
-from refbank.client.failover import NodeHealth
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.scores import ScoreQuery
+from refbank.scoring.remote import fan_out, replicas
 
 
 def test_hedges_back_off_when_no_replica_answers(monkeypatch):

@@ -3,11 +3,11 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from refbank.client import fan_out, replicas
-from refbank.client.failover import NodeHealth
 from refbank.errors import UnavailableError
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.messages import Replica
 from refbank.protocol.scores import ScoreQuery, ShardReply
+from refbank.scoring.remote import fan_out, replicas
 
 
 def test_other_sites_answer_only_while_the_local_replica_is_below_the_floor(monkeypatch):

@@ -2,11 +2,11 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from refbank.client.failover import NodeHealth
-from refbank.client.replicas import Replicas
 from refbank.protocol import transport
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.messages import Replica
 from refbank.protocol.scores import ShardReply
+from refbank.scoring.remote.replicas import Replicas
 
 
 def test_prepared_client_opens_no_connection_for_its_first_part(

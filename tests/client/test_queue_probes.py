@@ -4,15 +4,15 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from refbank.client import queue_probes
-from refbank.client.failover import NodeHealth
-from refbank.client.queue_probes import QueueProber
-from refbank.client.replicas import Replicas
 from refbank.errors import OverloadedError
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.frames import Frame
 from refbank.protocol.messages import Replica
 from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardRequest
 from refbank.protocol.transport import NodeUnreachableError
+from refbank.scoring.remote import queue_probes
+from refbank.scoring.remote.queue_probes import QueueProber
+from refbank.scoring.remote.replicas import Replicas
 
 FULL_SECONDS = 1.0
 REQUEST = ShardRequest(part_type="door", shards=(0,), query=ScoreQuery(), patch_count=800)

@@ -4,7 +4,7 @@ import pytest
 from refbank.coreset import extend_greedy, greedy, select_greedy
 from refbank.errors import InvalidInputError
 from refbank.search import compute_distances
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 
 
 def run_naive_loop(vectors, initial_distances, count, threshold):

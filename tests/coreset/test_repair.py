@@ -19,7 +19,7 @@ from refbank.coreset import (
 )
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 
 points = st.lists(st.tuples(st.integers(0, 12), st.integers(0, 3)), min_size=1, max_size=3)
 versions = st.tuples(st.lists(points, min_size=1, max_size=2), st.sets(st.integers(0, 12)))

@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 from refbank import Station
+from refbank.simulation.brute_force import compute_coverage_radius, compute_nearest_distances
 from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import INSPECTED
 from refbank.testing.faults.station_load import sample_batch
-from refbank.testing.history.reference import compute_coverage_radius, compute_nearest_distances
 
 pytestmark = pytest.mark.timeout(900)
 

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
-from refbank.testing.history import HistoryWriter, check_history, events, read_history, reference
+from refbank.simulation import brute_force as reference
+from refbank.testing.history import HistoryWriter, check_history, events, read_history
 from refbank.testing.history.events import compute_rows_digest, pack_array, unpack_array
 
 CAPACITY, DIMENSION, ROW_COUNT = 20, 6, 30

@@ -18,9 +18,10 @@ from refbank.errors import RefbankError, UnavailableError
 from refbank.files import create_directory
 from refbank.protocol.messages import ErrorResponse, Member
 from refbank.protocol.transport import Transport
-from refbank.server.admission import Admission, open_metadata_store
 from refbank.server.cluster import keys
 from refbank.server.config import read_node_config
+from refbank.server.rejoin.rejoin import Rejoin
+from refbank.server.rejoin.stores import open_metadata_store
 
 TIMEOUT_SECONDS = 180
 
@@ -38,16 +39,16 @@ class StorageNode:
     def __init__(self, cluster, config):
         self.cluster, self.config = cluster, config
         self.directory = config.data_directory
-        self.admission = self.store = self._stack = None
+        self.rejoin = self.store = self._stack = None
         self.repair_count, self.can_repair = 0, True
 
     @property
     def state(self):
-        return self.admission._state_file.state
+        return self.rejoin._state_file.state
 
     @property
     def is_stale(self):
-        return self.admission._exchange.staleness is not None
+        return self.rejoin._exchange.staleness is not None
 
     async def repair_blobs(self):
         await self.store.transact()
@@ -61,11 +62,11 @@ class StorageNode:
         self._stack.push_async_callback(transport.close)
         self.store = open_metadata_store(self.config, self.cluster.list_members)
         self._stack.push_async_callback(self.store.close)
-        self.admission = Admission(
+        self.rejoin = Rejoin(
             self.config, transport, self.store, self.cluster.list_members, self.repair_blobs
         )
         application = web.Application(middlewares=[convert_errors])
-        application.add_routes(self.admission.routes)
+        application.add_routes(self.rejoin.routes)
         runner = web.AppRunner(
             application, access_log=None, shutdown_timeout=0.01, handler_cancellation=True
         )
@@ -74,7 +75,7 @@ class StorageNode:
         await web.TCPSite(
             runner, self.config.listen_host, urlsplit(self.config.member.url).port
         ).start()
-        self.task = asyncio.create_task(self.admission.run())
+        self.task = asyncio.create_task(self.rejoin.run())
 
     def find_etcd(self):
         for child in psutil.Process().children():
@@ -94,7 +95,7 @@ class StorageNode:
         await self._stack.aclose()
         self._stack = None
         # Wait for a progress write that outlives the cancelled task.
-        async with self.admission._state_file._lock:
+        async with self.rejoin._state_file._lock:
             pass
 
     def wipe_disk(self):
@@ -170,7 +171,7 @@ class StorageCluster:
                 await asyncio.sleep(0.05)
 
     async def wait_until_admitted(self, *nodes):
-        await self.wait_until(lambda: all(node.admission.is_admitted for node in nodes))
+        await self.wait_until(lambda: all(node.rejoin.is_admitted for node in nodes))
 
     async def wait_for_progress(self, *nodes):
         """Return once each of `nodes` has fsynced a new record of each other one."""
@@ -209,7 +210,7 @@ class StorageCluster:
             assert {key: record.value for key, record in records.items()} == expected
 
     async def list_etcd_members(self, node):
-        return await self.retry(node.admission._etcd_cluster.list_members)
+        return await self.retry(node.rejoin._etcd_cluster.list_members)
 
     async def check_all_vote(self, node):
         members = await self.list_etcd_members(node)

@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from refbank.server.admission import etcd_member, etcd_process
-from refbank.server.admission.wal import LogScrubber
+from refbank.server.etcd import member as etcd_member
+from refbank.server.etcd import process as etcd_process
+from refbank.server.etcd.wal import LogScrubber
 
 
 def flip_bit(path, offset, mask=1):
@@ -88,7 +89,7 @@ async def test_corrupt_member_is_replaced_before_it_serves(
         await cluster.kill(node)
         CORRUPTIONS[corruption](node)
         await node.start()
-        while not node.admission.is_admitted:
+        while not node.rejoin.is_admitted:
             await cluster.check_values(values, node)
         assert node.repair_count == 1
         await cluster.check_all_vote(node)
@@ -137,9 +138,9 @@ async def test_latent_log_corruption_is_repaired_once_the_others_have_a_quorum(
         CORRUPTIONS["wal-record"](node)
         await asyncio.sleep(2)
         await cluster.check_values(values, other)
-        assert node.admission.is_admitted and not node.repair_count
+        assert node.rejoin.is_admitted and not node.repair_count
         await cluster.start(absent)
-        await cluster.wait_until(lambda: node.repair_count and node.admission.is_admitted)
+        await cluster.wait_until(lambda: node.repair_count and node.rejoin.is_admitted)
         await cluster.check_values(values, node)
 
 
@@ -170,7 +171,7 @@ async def test_disagreement_without_a_majority_discards_no_disk(create_cluster, 
         await corrupt.start()
         await cluster.check_values(values, corrupt)
         await asyncio.sleep(5)
-        assert not corrupt.admission.is_admitted and not healthy.is_stale
+        assert not corrupt.rejoin.is_admitted and not healthy.is_stale
         await cluster.start(absent)
         await cluster.wait_until_admitted(*cluster.nodes)
         assert corrupt.repair_count == 1
@@ -183,7 +184,7 @@ async def test_killed_etcd_restarts_without_a_rejoin(create_cluster):
         node = cluster.nodes[0]
         for _ in range(4):
             node.find_etcd().kill()
-            await cluster.wait_until(lambda: not node.admission.is_admitted)
+            await cluster.wait_until(lambda: not node.rejoin.is_admitted)
             await cluster.wait_until_admitted(node)
         assert node.repair_count == 0
 
@@ -207,7 +208,7 @@ async def test_unresponsive_etcd_restarts_with_its_directory(create_cluster, mon
         node = cluster.nodes[0]
         values = await cluster.write_values(node, "committed")
         (process := node.find_etcd()).suspend()
-        await cluster.wait_until(lambda: not node.admission.is_admitted)
+        await cluster.wait_until(lambda: not node.rejoin.is_admitted)
         await cluster.wait_until_admitted(node)
         assert not process.is_running() and node.repair_count == 0
         await cluster.check_values(values, node)

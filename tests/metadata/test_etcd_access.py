@@ -8,7 +8,7 @@ from aiohttp import web
 from refbank.deployment import certificates
 from refbank.deployment.topology import NodeSpec, get_host
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.server.admission.node_certificates import NodeCertificates
+from refbank.server.etcd.node_certificates import NodeCertificates
 from refbank.storage.etcd_client import EtcdClient
 
 # On Linux, connections to these addresses come from 127.0.0.1.

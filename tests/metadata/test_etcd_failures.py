@@ -7,8 +7,9 @@ import msgspec
 import pytest
 
 from refbank.errors import InvalidInputError
-from refbank.server.admission import etcd_member, etcd_version
-from refbank.server.admission.etcd_failures import (
+from refbank.server.etcd import member as etcd_member
+from refbank.server.etcd import version as etcd_version
+from refbank.server.etcd.failures import (
     classify_exit,
     compute_restart_delay_seconds,
     is_following_log,
@@ -80,7 +81,7 @@ def install_program(node, directory, version, command):
 
 
 def list_failures(node):
-    return [p.message for p in node.admission.list_etcd_problems() if p.kind == "etcd_failing"]
+    return [p.message for p in node.rejoin.list_etcd_problems() if p.kind == "etcd_failing"]
 
 
 async def test_a_failing_program_costs_no_directory(create_cluster, tmp_path, monkeypatch):

@@ -8,7 +8,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from refbank.errors import UnavailableError
-from refbank.server.admission import etcd_member, etcd_process
+from refbank.server.etcd import member as etcd_member
+from refbank.server.etcd import process as etcd_process
 from refbank.storage.etcd_client import EtcdClient, RequestRejectedError
 from refbank.storage.etcd_store import EtcdStore, encode_transaction, run_transaction
 
@@ -104,7 +105,7 @@ async def test_every_etcd_port_requires_a_client_certificate(create_cluster):
     async with create_cluster(1) as cluster:
         await cluster.start(node := cluster.nodes[0])
         member = node.config.member
-        etcd = node.admission._etcd_member._etcd
+        etcd = node.rejoin._etcd_member._etcd
         assert etcd.client_socket_path.parent.stat().st_mode & 0o077 == 0
         assert node.find_etcd().net_connections("inet") == []
         context = ssl.create_default_context(cafile=node.config.ca_certificate)

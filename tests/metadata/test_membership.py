@@ -4,9 +4,10 @@ import pytest
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.messages import PartType
-from refbank.server.admission import admission, etcd_member
-from refbank.server.admission.etcd_cluster import EtcdCluster
 from refbank.server.cluster import keys
+from refbank.server.etcd import member as etcd_member
+from refbank.server.etcd.cluster import EtcdCluster
+from refbank.server.rejoin import rejoin as admission
 
 BOTH_STORES = pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
 
@@ -14,14 +15,14 @@ BOTH_STORES = pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
 async def add_node(cluster, through, **fields):
     node = cluster.create_node(**fields)
     for _ in range(2):
-        await cluster.retry(lambda: through.admission.add_member(node.config.member))
+        await cluster.retry(lambda: through.rejoin.add_member(node.config.member))
     await cluster.refresh_members(through)
     return node
 
 
 async def remove_node(cluster, through, node):
     for _ in range(2):
-        await cluster.retry(lambda: through.admission.remove_member(node.config.node_id))
+        await cluster.retry(lambda: through.rejoin.remove_member(node.config.node_id))
     await cluster.refresh_members(through)
 
 
@@ -64,28 +65,28 @@ async def test_unsafe_changes_are_refused(create_cluster, metadata):
         await cluster.transact(node)
         new = cluster.create_node().config.member
         with pytest.raises(ConflictError, match="1 of 2 are up"):
-            await node.admission.remove_member(live.config.node_id)
+            await node.rejoin.remove_member(live.config.node_id)
         with pytest.raises(ConflictError, match="first start or remove node-2"):
-            await node.admission.add_member(new)
+            await node.rejoin.add_member(new)
         for changes in ({"node_id": "node-1"}, {"url": live.config.member.url}):
             with pytest.raises(ConflictError, match="same node_id or URL"):
-                await node.admission.add_member(msgspec.structs.replace(new, **changes))
+                await node.rejoin.add_member(msgspec.structs.replace(new, **changes))
         for changes in ({"url": "127.0.0.1"}, {"url": new.url + "/path"}, {"group": None}):
             with pytest.raises(InvalidInputError):
-                await node.admission.add_member(msgspec.structs.replace(new, **changes))
+                await node.rejoin.add_member(msgspec.structs.replace(new, **changes))
         for changes in ({"node_id": "Node-1"}, {"group": "Main"}, {"site": "MAIN"}):
             with pytest.raises(InvalidInputError, match="only by case"):
-                await node.admission.add_member(msgspec.structs.replace(new, **changes))
+                await node.rejoin.add_member(msgspec.structs.replace(new, **changes))
         live.can_repair = False
         with pytest.raises(UnavailableError, match="only 1 of the 2 remaining"):
-            await node.admission.remove_member(dead.config.node_id)
+            await node.rejoin.remove_member(dead.config.node_id)
         assert not (await cluster.transact(node, reads=[keys.MEMBERS])).records
 
         live.can_repair = True
         await remove_node(cluster, node, dead)
         await remove_node(cluster, node, live)
         with pytest.raises(ConflictError, match="0 of 0"):
-            await node.admission.remove_member(node.config.node_id)
+            await node.rejoin.remove_member(node.config.node_id)
 
 
 async def test_a_used_group_shrinks_only_for_a_replacement_or_a_failed_node(create_cluster):
@@ -96,10 +97,10 @@ async def test_a_used_group_shrinks_only_for_a_replacement_or_a_failed_node(crea
             node, removed = cluster.nodes[0], cluster.nodes[5]
             await create_part_type(cluster, node)
             with pytest.raises(ConflictError, match="group='main' with node_count=2"):
-                await node.admission.remove_member("node-5")
+                await node.rejoin.remove_member("node-5")
             if is_failed:
                 await cluster.kill(removed)
-            await node.admission.remove_member("node-5", is_replaced=not is_failed)
+            await node.rejoin.remove_member("node-5", is_replaced=not is_failed)
             await cluster.refresh_members(node)
             assert removed.config.member not in cluster.members
 
@@ -110,7 +111,7 @@ async def test_removal_can_be_retried_while_the_majority_is_down(create_cluster)
         node, other, removed = cluster.nodes
         await cluster.kill(other, removed)
         with pytest.raises(UnavailableError, match="1 of 2 are up"):
-            await node.admission.remove_member(removed.config.node_id)
+            await node.rejoin.remove_member(removed.config.node_id)
         await cluster.start(other)
         await remove_node(cluster, node, removed)
         assert [member.node_id for member in cluster.members] == ["node-0", "node-1"]
@@ -125,7 +126,7 @@ async def test_interrupted_removal_completes_and_the_node_stays_out(create_clust
         await cluster.wait_until(lambda: removed.is_stale)
         await cluster.wait_for_progress(node, other)
         assert len(await cluster.list_etcd_members(node)) == 2
-        assert not removed.admission.is_admitted and removed.repair_count == 0
+        assert not removed.rejoin.is_admitted and removed.repair_count == 0
 
 
 async def test_abandoned_learner_does_not_block_a_rejoin(create_cluster):
@@ -133,7 +134,7 @@ async def test_abandoned_learner_does_not_block_a_rejoin(create_cluster):
         await cluster.start(*cluster.nodes)
         node, wiped, _ = cluster.nodes
         never_started = await add_node(cluster, node)
-        await node.admission._etcd_cluster.add_learner(never_started.config.member.etcd_peer_url)
+        await node.rejoin._etcd_cluster.add_learner(never_started.config.member.etcd_peer_url)
         await cluster.kill(wiped)
         wiped.wipe_disk()
         await cluster.start(wiped)
@@ -160,7 +161,7 @@ async def test_learner_with_the_id_of_a_removed_member_rejoins(create_cluster, m
     async with create_cluster(3) as cluster:
         node = await start_unpromoted_learner(cluster, monkeypatch)
         await cluster.kill(node)
-        etcd_cluster = cluster.nodes[1].admission._etcd_cluster
+        etcd_cluster = cluster.nodes[1].rejoin._etcd_cluster
         (learner,) = (m for m in await cluster.list_etcd_members(cluster.nodes[1]) if m.is_learner)
         await etcd_cluster.remove_member(learner)
         await cluster.retry(lambda: etcd_cluster.add_learner(learner.peer_url))

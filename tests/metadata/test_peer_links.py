@@ -2,11 +2,12 @@
 
 import ssl
 
-from refbank.server.admission import etcd_member, peer_links
+from refbank.server.etcd import member as etcd_member
+from refbank.server.etcd import peer_links
 
 
 def list_broken_links(cluster):
-    problems = [p for node in cluster.nodes for p in node.admission.list_etcd_problems()]
+    problems = [p for node in cluster.nodes for p in node.rejoin.list_etcd_problems()]
     return {problem.subject for problem in problems if problem.kind == "peer_link_broken"}
 
 
@@ -57,7 +58,7 @@ async def test_an_isolated_member_keeps_its_directory(create_cluster, monkeypatc
         await cluster.wait_until(
             lambda: (
                 isolated.repair_count
-                or any(p.kind == "etcd_failing" for p in isolated.admission.list_etcd_problems())
+                or any(p.kind == "etcd_failing" for p in isolated.rejoin.list_etcd_problems())
             )
         )
         assert isolated.repair_count == 0

@@ -4,13 +4,13 @@ from hypothesis import strategies as st
 
 from refbank.errors import RefbankError
 from refbank.files import write_checked_file
-from refbank.server.admission.progress import (
+from refbank.server.rejoin.progress import (
     MAX_BOOT_COUNT,
     Progress,
     find_staleness,
     merge_records,
 )
-from refbank.server.admission.state import StateFile
+from refbank.server.rejoin.state import StateFile
 
 # The number of records that each process start writes.
 BOOTS = st.lists(st.integers(1, 4), min_size=1, max_size=3 * MAX_BOOT_COUNT)

@@ -6,15 +6,15 @@ import pytest
 
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import UnavailableError
-from refbank.server.admission import exchange
 from refbank.server.config import BOOTSTRAP_MARKER_NAME
+from refbank.server.rejoin import exchange
 
 
 async def check_waits_without_voting(cluster, node):
     await cluster.wait_until(lambda: node.is_stale)
     with pytest.raises(UnavailableError):
         await node.store.transact(puts={"refused": b""})
-    assert not node.admission.is_admitted and not node.admission.can_score
+    assert not node.rejoin.is_admitted and not node.rejoin.can_score
     assert node.find_etcd() is None
 
 
@@ -63,7 +63,7 @@ async def test_majority_waits_for_a_peer_that_starts_late(create_cluster, monkey
 
         await restored.start()
         await lagging.start()
-        await cluster.wait_until(lambda: restored.admission.can_score)
+        await cluster.wait_until(lambda: restored.rejoin.can_score)
         with pytest.raises(UnavailableError):
             await restored.store.transact()
         await cluster.start(current)
@@ -80,8 +80,8 @@ async def test_exactly_three_of_five_resume_after_all_were_killed(create_cluster
         await cluster.kill(*cluster.nodes)
 
         await cluster.nodes[2].start()
-        await cluster.wait_until(lambda: cluster.nodes[2].admission.can_score)
-        assert not cluster.nodes[2].admission.is_admitted
+        await cluster.wait_until(lambda: cluster.nodes[2].rejoin.can_score)
+        assert not cluster.nodes[2].rejoin.is_admitted
         await cluster.start(*cluster.nodes[3:])
         values |= await cluster.write_values(cluster.nodes[4], "resumed")
         await cluster.check_values(values, *cluster.nodes[2:])
@@ -177,10 +177,10 @@ async def test_old_disk_counts_only_after_its_blobs_are_repaired(create_cluster,
         await node.start()
         await cluster.wait_until(lambda: node.is_stale)
         await cluster.wait_for_progress(*cluster.nodes[1:])
-        assert not node.admission.is_admitted and not node.admission.can_score
+        assert not node.rejoin.is_admitted and not node.rejoin.can_score
         node.can_repair = True
         await cluster.wait_until_admitted(node)
-        assert node.admission.can_score and node.repair_count == 1
+        assert node.rejoin.can_score and node.repair_count == 1
 
 
 async def test_non_voting_group_exchanges_only_within_itself(create_cluster):
@@ -207,6 +207,6 @@ async def test_lost_sqlite_file_admits_no_node(create_cluster):
         await cluster.kill(node)
         node.config.sqlite_file.unlink()
         await node.start()
-        await cluster.wait_until(lambda: node.admission.can_score)
+        await cluster.wait_until(lambda: node.rejoin.can_score)
         await asyncio.sleep(2)
-        assert not node.admission.is_admitted
+        assert not node.rejoin.is_admitted

@@ -145,12 +145,10 @@ async def test_empty_and_lagging_nodes_form_no_majority_on_an_old_file(
         for node in started:
             await node.start()
         await cluster.wait_until(
-            lambda: all(
-                n.admission.is_admitted or n.admission.list_sqlite_problems() for n in started
-            )
+            lambda: all(n.rejoin.is_admitted or n.rejoin.list_sqlite_problems() for n in started)
         )
-        assert not any(node.admission.is_admitted for node in started)
-        assert {p.kind for n in started for p in n.admission.list_sqlite_problems()} == {
+        assert not any(node.rejoin.is_admitted for node in started)
+        assert {p.kind for n in started for p in n.rejoin.list_sqlite_problems()} == {
             "metadata_outdated"
         }
-        assert lagging.admission.can_score and empty.repair_count == 0
+        assert lagging.rejoin.can_score and empty.repair_count == 0

@@ -1,7 +1,7 @@
 import pytest
 
-from refbank.client.cluster_tracker import ClusterTracker
 from refbank.errors import ForeignClusterError, UnavailableError
+from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.identity import Ancestor, ClusterIdentity, classify_cluster
 
 

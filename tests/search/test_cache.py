@@ -12,7 +12,7 @@ import refbank
 
 MEASURE_DISTANCE = """
 import numpy, refbank.coreset
-from refbank.search import distances
+from refbank.search.cpu.runtime import distances
 result = distances.compute_distances(numpy.array([[3.0, 4.0]]), numpy.zeros((1, 2)))
 print(result[0], "cached" if distances._compute_row_distances.stats.cache_hits else "compiled")
 """
@@ -37,7 +37,7 @@ def test_cache_depends_on_callees_and_on_the_cpu(package):
     assert measure_distance(package) == "5.0 compiled"
     assert measure_distance(package) == "5.0 cached"
     assert measure_distance(package, NUMBA_CPU_NAME="generic") == "5.0 compiled"
-    callee = package / "search" / "simd.py"
+    callee = package / "search" / "cpu" / "runtime" / "simd.py"
     callee.write_text(
         callee.read_text().replace("_type, name)", '_type, name.replace("sqrt", "fabs"))')
     )
@@ -46,8 +46,8 @@ def test_cache_depends_on_callees_and_on_the_cpu(package):
 
 def test_kernels_run_from_a_read_only_install(package):
     # A file in place of a cache directory prevents writes for root too.
-    for directory in "search", "coreset":
-        (package / directory / "__pycache__").touch()
+    for path in list(package.rglob("__init__.py")):
+        (path.parent / "__pycache__").touch()
     assert measure_distance(package) == "5.0 compiled"
     assert measure_distance(package) == "5.0 cached"
     assert measure_distance(package, XDG_CACHE_HOME=package / "__init__.py") == "5.0 compiled"

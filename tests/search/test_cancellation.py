@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from refbank.search import Cancellation, ExactIndex, SearchCancelledError, query, search_indexes
-from refbank.search.workspace import collect_counters
+from refbank.search import Cancellation, ExactIndex, SearchCancelledError, search_indexes
+from refbank.search.cpu.query import query
+from refbank.search.cpu.query.workspace import collect_counters
 
 
 @pytest.fixture(scope="module")

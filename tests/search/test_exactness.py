@@ -7,9 +7,11 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from numpy.testing import assert_allclose, assert_array_equal
 
-from refbank.search import ExactIndex, clustering, compute_distances, query, search_indexes
-from refbank.search.workspace import BATCH_QUERIES, collect_counters
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search.cpu.build import clustering
+from refbank.search.cpu.query import query
+from refbank.search.cpu.query.workspace import BATCH_QUERIES, collect_counters
+from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.vectors import MAX_MAGNITUDE
 
 SEEDS = st.integers(0, 2**32)

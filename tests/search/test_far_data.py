@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.workspace import collect_counters
+from refbank.search.cpu.query.workspace import collect_counters
 
 DIMENSION, ROW_COUNT, FAR_COUNT = 96, 8000, 2000
 GAINS = [0, 1e-30, 1e-20, 1e-14, 1e-3, 0.2, 1, 4, 10, 1000, 1e6, 1e13]

@@ -15,8 +15,8 @@ from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, compute_distances, search_indexes
-from refbank.search.workspace import collect_counters
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.search.cpu.query.workspace import collect_counters
+from refbank.simulation.mixture import PROFILES, Mixture
 
 DIMENSION = 96
 

@@ -6,7 +6,7 @@ import pytest
 
 SCRIPT = """
 import resource, sys
-from refbank.search.compiler import compile_cached
+from refbank.search.cpu.runtime.compiler import compile_cached
 
 INCREMENT = 1
 

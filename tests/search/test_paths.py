@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from refbank.search.compiler import INSTRUCTION_SET
+from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 
 TARGETS = {
     "avx2": {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma,+bmi,+bmi2"},
@@ -16,7 +16,7 @@ TARGETS = {
 OLDER_PATHS = {"avx512_vnni": ["avx2", "portable"], "avx2": ["portable"], "portable": []}
 RUN_TESTS = """
 import sys, pytest
-from refbank.search.compiler import INSTRUCTION_SET
+from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 assert INSTRUCTION_SET == sys.argv[1], INSTRUCTION_SET
 sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 """

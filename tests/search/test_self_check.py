@@ -3,20 +3,12 @@
 import numpy as np
 import pytest
 
-from refbank.search import (
-    ExactIndex,
-    KernelCheckError,
-    centers,
-    compile_kernels,
-    distances,
-    planes,
-    query,
-    search_indexes,
-    segment,
-    self_check,
-    separators,
-)
-from refbank.search.workspace import collect_counters
+from refbank.search import ExactIndex, KernelCheckError, compile_kernels, search_indexes
+from refbank.search.cpu import self_check
+from refbank.search.cpu.format import centers, planes, segment, separators
+from refbank.search.cpu.query import query
+from refbank.search.cpu.query.workspace import collect_counters
+from refbank.search.cpu.runtime import distances
 
 ROWS = np.eye(3, dtype=np.float32)
 

@@ -7,10 +7,11 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from refbank.banks.layout import train_router
-from refbank.search import ExactIndex, component_cells, compute_distances, search_indexes
-from refbank.search.part import Part
-from refbank.search.workspace import collect_counters
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search.cpu.build import component_cells
+from refbank.search.cpu.format.part import Part
+from refbank.search.cpu.query.workspace import collect_counters
+from refbank.simulation.mixture import PROFILES, Mixture
 
 ROW_COUNT = 24_000
 PROFILE = replace(PROFILES["overlapping"], component_count=72, local_rank=12, zipf_exponent=0.3)

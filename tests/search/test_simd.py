@@ -6,8 +6,8 @@ import pytest
 from numba.extending import intrinsic
 from numpy.testing import assert_array_equal
 
-from refbank.search import simd
-from refbank.search.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
+from refbank.search.cpu.runtime import simd
+from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
 
 
 @intrinsic

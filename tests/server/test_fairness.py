@@ -9,8 +9,8 @@ import pytest
 import uvloop
 
 from refbank import AsyncClient
-from refbank.client.connection import Connection
 from refbank.errors import ConflictError, OverloadedError
+from refbank.protocol.connection import Connection
 from refbank.server.merging.workers import WorkerPool
 
 STATION_COUNT = 720

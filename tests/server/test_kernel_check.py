@@ -7,8 +7,8 @@ from refbank.testing import LocalCluster
 
 # Like the miscompilation on SVE, this kernel returns rows that are near, but not the nearest.
 WRONG_KERNEL = """
-from refbank.search import query
-from refbank.search.workspace import SEARCH
+from refbank.search.cpu.query import query
+from refbank.search.cpu.query.workspace import SEARCH
 
 search_batch = query.search_batch
 

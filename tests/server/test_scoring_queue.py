@@ -8,8 +8,8 @@ import pytest
 
 from refbank.errors import OverloadedError
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.cancellation import PAUSED_FLAG
-from refbank.search.threads import map_in_threads
+from refbank.search.cpu.runtime.cancellation import PAUSED_FLAG
+from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.server.scoring import executor
 from refbank.server.scoring.congestion import CongestionMonitor
 from refbank.server.scoring.costs import CostEstimates

@@ -11,7 +11,7 @@ from refbank.server.ledger.screening_rule import (
     assess_upload,
     charge_upload,
 )
-from refbank.testing.mixture import PROFILES, Mixture
+from refbank.simulation.mixture import PROFILES, Mixture
 
 RNG = np.random.default_rng
 

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.client.station import summary
 from refbank.coreset import select_greedy
+from refbank.station import summary
 from refbank.vectors import compute_vectors_digest
 
 
@@ -101,26 +101,26 @@ def create_points(line, *points):
     return np.pad(np.array(points, np.float32), ((0, 0), (0, line.DIMENSION - 2)))
 
 
-def test_a_witness_stays_covered_when_its_row_is_evicted(line):
+def test_a_redundant_patch_stays_covered_when_its_row_is_evicted(line):
     line.create_part_type(capacity=5)
     line.publish_vectors(create_points(line, (0, 0), (10.5, 0), (100, 0), (110, 0), (200, 0)))
-    # Two witnesses are allowed, so the one that only two evictions would expose is not sent.
-    exposed = create_points(line, (-9, 0), (19.5, 0))
+    # The limit is two, so the patch that only two evictions would uncover is not sent.
+    at_risk = create_points(line, (-9, 0), (19.5, 0))
     # Between two rows, very near one row, and near an isolated row.
     safe = create_points(line, (5, 5), (-1, 0), (209.5, 0))
     required = create_points(line, (300, 0))
     with line.open_station() as station:
-        station.add_approved_patches(np.concatenate([safe, exposed]))
+        station.add_approved_patches(np.concatenate([safe, at_risk]))
         assert line.sync_station(station) == []
         station.add_approved_patches(np.concatenate([required, *[safe] * 20]))
         (receipt,) = line.sync_station(station)
-    assert receipt.digest == compute_vectors_digest(np.concatenate([required, exposed]))
+    assert receipt.digest == compute_vectors_digest(np.concatenate([required, at_risk]))
     line.publish_vectors(create_points(line, (400, 0)))
-    assert 12 < line.compute_distances(exposed).max() <= line.get_head().coverage_radius
+    assert 12 < line.compute_distances(at_risk).max() <= line.get_head().coverage_radius
 
 
 @pytest.mark.parametrize("excludes_two_rows", [True, False])
-def test_a_patch_without_a_third_row_nearby_is_a_witness(line, monkeypatch, excludes_two_rows):
+def test_a_patch_without_a_third_row_nearby_is_sent(line, monkeypatch, excludes_two_rows):
     score_patches = line.client.score_patches
 
     def score_like_first_release(*arguments, excluded_vector_ids=None, **options):
@@ -140,7 +140,7 @@ def test_a_patch_without_a_third_row_nearby_is_a_witness(line, monkeypatch, excl
 
 
 @pytest.mark.parametrize(("upload_budget", "expected_count"), [(100, 3), (2, 2)])
-def test_witnesses_are_limited_and_the_most_exposed_go_first(line, upload_budget, expected_count):
+def test_redundant_patches_are_limited_by_risk(line, upload_budget, expected_count):
     line.create_part_type(capacity=2)
     line.publish_vectors(create_points(line, (0, 0), (10, 0)))
     patches = create_points(line, (300, 0), (-9, 0), (-8, 0), (-7, 0), (-6, 0))
@@ -150,7 +150,7 @@ def test_witnesses_are_limited_and_the_most_exposed_go_first(line, upload_budget
     assert receipt.digest == compute_vectors_digest(patches[:expected_count])
 
 
-def test_a_defect_supplies_no_witness_to_a_later_contribution(line):
+def test_a_defect_supplies_no_redundant_patch_to_a_later_contribution(line):
     line.create_part_type(capacity=12)
     line.publish_vectors(create_points(line, *[(10 * index, 0) for index in range(12)]))
     defect = create_points(line, (0, 100), (10.5, 100), *[(x, 108) for x in range(-5, 2)])

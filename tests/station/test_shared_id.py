@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.client.station import reports
 from refbank.protocol.stations import StationReport
 from refbank.server.cluster.peers import rank_members
+from refbank.station import reports
 
 
 def contribute_batch(line, directory_name):

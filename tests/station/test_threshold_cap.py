@@ -3,8 +3,8 @@
 import pytest
 
 from refbank import errors
-from refbank.client.station.calibration import Calibration, Calibrator, cap_calibration
-from refbank.client.station.state_files import read_state_file, write_state_file
+from refbank.station.calibration import Calibration, Calibrator, cap_calibration
+from refbank.station.state_files import read_state_file, write_state_file
 
 
 def create_calibration(threshold):

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.client.station.calibration import Calibrator, compute_threshold_rank
-from refbank.client.station.remote_bank import RemoteBank
+from refbank.station.calibration import Calibrator, compute_threshold_rank
+from refbank.station.remote_bank import RemoteBank
 
 
 def wait_until_calibrated(station, version):

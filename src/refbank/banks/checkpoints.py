@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from refbank.banks.runs import StoredRun
 from refbank.banks.segments import Arrays, read_segment, write_segment
-from refbank.coreset.cells import find_first_outweighed
+from refbank.coreset.cells import find_compaction_start
 from refbank.coreset.state import Assignments, CoverageState, Members, Run
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import Manifest
@@ -140,7 +140,7 @@ def _encode_change_set(previous: Checkpoint, members: Members) -> tuple[list[Cha
     masks = [column[:start] != earlier[:start] for column, earlier in pairs]
     if len(chain) >= MAX_CHANGE_SET_COUNT:
         value_count = sum(int(mask.sum()) + stop - start for mask in masks)
-        cut = find_first_outweighed([*(item.value_count for item in chain), value_count])
+        cut = find_compaction_start([*(item.value_count for item in chain), value_count])
         chain, combined, start = chain[:cut], chain[cut:], chain[cut].first_new_slot
     arrays: Arrays = {"new_slot_range": np.array([start, stop])}
     for name, column, is_changed in zip(Members._fields, members, masks, strict=True):

@@ -20,8 +20,8 @@ from refbank.banks.contributions import (
 )
 from refbank.banks.segments import encode_segment_header
 from refbank.errors import InvalidInputError, NotFoundError
-from refbank.search.compiler import compile_cached
-from refbank.search.threads import run_in_ranges
+from refbank.search.cpu.runtime.compiler import compile_cached
+from refbank.search.cpu.runtime.threads import run_in_ranges
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.vectors import VectorIds, Vectors, compute_vectors_digest
 

@@ -32,12 +32,12 @@ from refbank.cli.backup import (
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time
-from refbank.client.connection import Connection
 from refbank.client.restore import RestoreClient
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.connection import Connection
 from refbank.protocol.messages import Credential
 from refbank.storage.blobs import MissingBlobError
 

@@ -14,16 +14,16 @@ from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_c
 from refbank.cli.output import create_progress, print_fields, print_json
 from refbank.errors import InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.testing.fleet.recordings import (
+from refbank.simulation.recordings import (
     Recording,
     merge_recordings,
     read_recording,
     write_recording,
 )
-from refbank.testing.fleet.report import create_report, summarize_report
-from refbank.testing.fleet.scenario import Scenario, override_scenario
-from refbank.testing.fleet.simulation import simulate_fleet
-from refbank.testing.fleet.uploading import fill_part_types
+from refbank.simulation.report import create_report, summarize_report
+from refbank.simulation.scenario import Scenario, override_scenario
+from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.uploading import fill_part_types
 
 
 def _write_report(recording: Recording, output_directory: Path, as_json: bool) -> None:
@@ -32,7 +32,7 @@ def _write_report(recording: Recording, output_directory: Path, as_json: bool) -
     if importlib.util.find_spec("matplotlib") is None:
         print("no plots: install the `plot` extra", file=sys.stderr)
     else:
-        from refbank.testing.fleet.plots import plot_recording
+        from refbank.simulation.plots import plot_recording
 
         plot_recording(recording, output_directory / "report.png")
     if as_json:

@@ -14,8 +14,8 @@ from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
-from refbank.client.connection import Connection
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.connection import Connection
 
 
 class AsyncClient(

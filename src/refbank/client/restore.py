@@ -6,7 +6,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential

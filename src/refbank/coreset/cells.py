@@ -19,14 +19,14 @@ MAX_RUN_SIZE = 1 << 23
 MAX_SMALL_RUN_COUNT = 16  # of runs with fewer than MAX_RUN_SIZE / 2 live assignments
 
 
-def find_first_outweighed(sizes: Sequence[int]) -> int:
+def find_compaction_start(sizes: Sequence[int]) -> int:
     """Return the first index whose successors' `sizes` sum to its own; at most the second last.
 
     Combining the items from there on rewrites each entry a logarithmic number of times.
     """
-    is_outweighed = sizes[:-1] <= sum(sizes) - np.cumsum(sizes)[:-1]
-    is_outweighed[-1] = True
-    return int(is_outweighed.argmax())
+    is_small_enough = sizes[:-1] <= sum(sizes) - np.cumsum(sizes)[:-1]
+    is_small_enough[-1] = True
+    return int(is_small_enough.argmax())
 
 
 class CellStore:
@@ -90,7 +90,7 @@ class CellStore:
         if len(small) <= MAX_SMALL_RUN_COUNT:
             return
         small.sort(key=lambda run: -run.live_count)
-        combined = small[find_first_outweighed([run.live_count for run in small]) :]
+        combined = small[find_compaction_start([run.live_count for run in small]) :]
         while sum(run.live_count for run in combined) > MAX_RUN_SIZE:
             del combined[0]
         assignments = Assignments.concatenate([self._take_run(run) for run in combined])

@@ -21,8 +21,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, search_indexes
-from refbank.search.compiler import compile_cached
-from refbank.search.threads import map_in_threads
+from refbank.search.cpu.runtime.compiler import compile_cached
+from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.vectors import Distances, Vectors, convert_to_rows
 
 Indices = NDArray[np.int64]

@@ -17,17 +17,17 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.files import sync_directory, write_file_atomically
-from refbank.server.admission.etcd_process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
-from refbank.server.admission.state import EtcdOrigin
-from refbank.server.admission.stores import create_revision_marks, create_ssl_context
-from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
-from refbank.server.admission.wal import list_wal_files
 from refbank.server.cluster import keys
 from refbank.server.config import NodeConfig
+from refbank.server.etcd.process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
+from refbank.server.etcd.wal import list_wal_files
 from refbank.server.identity.label import (
     load_identity,
 )
 from refbank.server.identity.store import check_store_records
+from refbank.server.rejoin.state import EtcdOrigin
+from refbank.server.rejoin.stores import create_revision_marks, create_ssl_context
+from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore, Record, TransactionResult
 from refbank.storage.sqlite_guard import OutdatedFileError

@@ -30,10 +30,6 @@ from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
-from refbank.server.admission import open_metadata_store
-from refbank.server.admission.progress import Progress
-from refbank.server.admission.sqlite_check import list_data_directories
-from refbank.server.admission.state import StateFile
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.cluster.coordinator import Coordinator
@@ -60,6 +56,10 @@ from refbank.server.identity.survey import Survey, create_node_transport
 from refbank.server.ledger.archives import Archives
 from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.tail import Entry, get_contribution_id
+from refbank.server.rejoin.progress import Progress
+from refbank.server.rejoin.sqlite_check import list_data_directories
+from refbank.server.rejoin.state import StateFile
+from refbank.server.rejoin.stores import open_metadata_store
 from refbank.storage.metadata import Record
 
 

@@ -1,9 +1,9 @@
 """Exact nearest-neighbor search. The package performs no I/O."""
 
-from refbank.search.cancellation import Cancellation, SearchCancelledError
-from refbank.search.distances import compute_distance, compute_distances
-from refbank.search.index import ExactIndex, compile_kernels, search_indexes
-from refbank.search.self_check import KernelCheckError
+from refbank.search.cpu.index import ExactIndex, compile_kernels, search_indexes
+from refbank.search.cpu.runtime.cancellation import Cancellation, SearchCancelledError
+from refbank.search.cpu.runtime.distances import compute_distance, compute_distances
+from refbank.search.cpu.self_check import KernelCheckError
 
 __all__ = [
     "Cancellation",

@@ -26,7 +26,6 @@ from threadpoolctl import threadpool_limits
 
 from refbank.concurrency import log_loop_error
 from refbank.files import lock_directory
-from refbank.server.admission.tasks import run_until_first_ends
 from refbank.server.api.application import create_application
 from refbank.server.api.connections import AUTHENTICATION_SECONDS, Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
@@ -35,6 +34,7 @@ from refbank.server.config import NodeConfig, read_node_config
 from refbank.server.identity.gate import Gate
 from refbank.server.logs import configure_logging
 from refbank.server.node import Node
+from refbank.server.rejoin.tasks import run_until_first_ends
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64

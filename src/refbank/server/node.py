@@ -14,8 +14,6 @@ from refbank.files import AtomicFile, create_directory, write_checked_file
 from refbank.memory import read_total_memory_bytes
 from refbank.protocol.messages import Credential
 from refbank.search import KernelCheckError, compile_kernels
-from refbank.server.admission import Admission, open_metadata_store
-from refbank.server.admission.tasks import retry_until_available, run_until_first_ends
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
@@ -36,6 +34,9 @@ from refbank.server.merging.publication import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.merging.workers import WorkerPool
+from refbank.server.rejoin.rejoin import Rejoin
+from refbank.server.rejoin.stores import open_metadata_store
+from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
 from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
@@ -75,10 +76,10 @@ class Node:
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self.transport
         )
-        self.admission = (
+        self.rejoin = (
             None
             if self._store is None
-            else Admission(
+            else Rejoin(
                 config,
                 self.transport,
                 self._store,
@@ -101,9 +102,9 @@ class Node:
         self.reporter = Reporter(self.coordinator, self.scoring)
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.station_reports.list_problems)
-        if self.admission is not None:
-            self.reporter.add_problem_source(self.admission.list_etcd_problems)
-            self.reporter.add_problem_source(self.admission.list_sqlite_problems)
+        if self.rejoin is not None:
+            self.reporter.add_problem_source(self.rejoin.list_etcd_problems)
+            self.reporter.add_problem_source(self.rejoin.list_sqlite_problems)
             self.reporter.add_problem_source(self.coordinator.list_problems)
 
         self.backlog, self._workers = Backlog(self.coordinator, merge_thread_count), WorkerPool()
@@ -124,8 +125,8 @@ class Node:
 
     @property
     def is_admitted(self) -> bool:
-        if self.admission is not None:
-            return self.admission.is_admitted
+        if self.rejoin is not None:
+            return self.rejoin.is_admitted
         # A spare that has been assigned to a group must first restart and catch up.
         member = self.catalog.members.get(self.config.node_id, self.peers.member)
         return self.peers.has_completed_round and member.group is None
@@ -135,7 +136,7 @@ class Node:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
         if self.identity.is_outvoted:
             return False
-        is_current = self.admission is None or self.admission.can_score
+        is_current = self.rejoin is None or self.rejoin.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round
 
     def check_readiness(self) -> None:
@@ -194,9 +195,9 @@ class Node:
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
         ]
-        if self.admission is not None:
+        if self.rejoin is not None:
             loops += [
-                self.admission.run(),
+                self.rejoin.run(),
                 run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),

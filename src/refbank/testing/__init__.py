@@ -1,4 +1,4 @@
-"""Local clusters, synthetic workloads and the history checker."""
+"""Local clusters, the history checker and fault campaigns."""
 
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
@@ -11,7 +11,7 @@ __all__ = ["LocalCluster", "NodeSpec"]
 
 
 def __getattr__(name: str) -> Any:
-    """Import on first use, so that the synthetic workload does not load the client."""
+    """Import on first use, so that the history checker does not load the client."""
     if name not in __all__:
         raise AttributeError(f"module 'refbank.testing' has no attribute {name!r}")
     return getattr(import_module("refbank.testing.local_cluster"), name)

@@ -8,11 +8,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from refbank.client.station import Verdict
 from refbank.client.sync_client import Client
 from refbank.coreset import select_greedy
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.station import Verdict
 from refbank.vectors import Distances, Vectors
 
 STATED_FACTOR = 2.05

@@ -12,14 +12,14 @@ from typing import Any
 from refbank.cli.demo import checks
 from refbank.cli.demo.checks import Check, Upload, VersionReport
 from refbank.cli.output import create_progress
-from refbank.client.station.station import Station
 from refbank.client.sync_client import Client
 from refbank.deployment.processes import warm_kernel_cache
 from refbank.errors import NotFoundError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.ledger import Receipt
+from refbank.simulation.mixture import DIMENSION, Mixture
+from refbank.station.station import Station
 from refbank.testing.local_cluster import LocalCluster
-from refbank.testing.mixture import DIMENSION, Mixture
 from refbank.vectors import convert_to_rows
 
 PART_TYPE = "door-panel"

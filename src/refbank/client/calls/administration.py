@@ -5,8 +5,8 @@ from __future__ import annotations
 from typing import Literal
 
 from refbank.client.calls.base import BaseCalls, create_message
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
 from refbank.protocol.limits import (
     validate_name,
 )

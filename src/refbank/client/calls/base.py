@@ -7,8 +7,8 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.errors import InvalidInputError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
 
 T = TypeVar("T")

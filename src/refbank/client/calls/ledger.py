@@ -11,9 +11,9 @@ from numpy.typing import ArrayLike
 from refbank.client.calls.base import create_message
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls, format_version_path
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionQuery, ContributionRecord, Receipt
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,

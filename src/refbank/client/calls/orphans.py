@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from refbank.client.calls.base import BaseCalls, create_message
 from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
+from refbank.protocol.connection import format_path
 from refbank.protocol.orphans import Orphan, OrphanRequest
 
 

@@ -10,11 +10,11 @@ from refbank.client.calls.ledger import (
     LedgerCalls,
     format_contribution_path,
 )
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
 from refbank.client.selection import Selection
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.reviews import HeldContribution, RejectionRequest
 

@@ -5,13 +5,13 @@ from __future__ import annotations
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import BaseCalls, create_message
-from refbank.client.connection import Connection
-from refbank.client.scorer import Scorer
 from refbank.protocol.call_options import Priority, select_priority
+from refbank.protocol.connection import Connection
 from refbank.protocol.limits import (
     validate_name,
 )
 from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
+from refbank.scoring.remote.scorer import Scorer
 from refbank.vectors import convert_to_rows
 
 

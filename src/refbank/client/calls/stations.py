@@ -5,8 +5,8 @@ from __future__ import annotations
 import numpy as np
 
 from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array

@@ -9,9 +9,9 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.client.calls.base import BaseCalls, create_message
-from refbank.client.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.client.connection import format_path
 from refbank.errors import UnavailableError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
 from refbank.protocol.limits import (
     DOWNLOAD_PAGE_BYTES,
     validate_digest,

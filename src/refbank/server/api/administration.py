@@ -94,7 +94,7 @@ class AdministrationApi:
 
     async def get_status(self, request: web.Request) -> web.Response:
         node = self._node
-        if node.admission is None:  # Only storage nodes can read the ledger tails.
+        if node.rejoin is None:  # Only storage nodes can read the ledger tails.
             with contextlib.suppress(UnavailableError):
                 voters = node.peers.list_admitted(node.catalog.list_voters())
                 return await forward_request(node, request, voters, memoryview(b""))
@@ -126,22 +126,22 @@ class AdministrationApi:
             raise InvalidInputError(
                 f"the body's node_id={member.node_id!r} differs from the path's"
             )
-        assert self._node.admission is not None
-        await self._node.admission.add_member(member)
+        assert self._node.rejoin is not None
+        await self._node.rejoin.add_member(member)
         return await self._announce_members()
 
     async def remove_member(self, request: web.Request) -> web.Response:
         node_id = validate_name(request.match_info["node_id"], "node_id")
-        assert self._node.admission is not None
+        assert self._node.rejoin is not None
         query = parse_parameters(request.query, RemovalQuery)
-        await self._node.admission.remove_member(node_id, is_replaced=query.is_replaced)
+        await self._node.rejoin.remove_member(node_id, is_replaced=query.is_replaced)
         return await self._announce_members()
 
     async def replace_with_spare(self, request: web.Request) -> web.Response:
         message = await read_message(request, ReplacementRequest)
-        if self._node.admission is None:
+        if self._node.rejoin is None:
             raise UnavailableError(f"node {self._node.config.node_id} has no storage role")
         # The spare disconnects as soon as it learns of its new roles.
-        replacement = self._node.admission.replace_with_spare(message.failed_id, message.spare_id)
+        replacement = self._node.rejoin.replace_with_spare(message.failed_id, message.spare_id)
         await asyncio.shield(start_background_task(replacement, "a replacement"))
         return await self._announce_members()

@@ -62,7 +62,7 @@ class VectorPath(msgspec.Struct, frozen=True):
     vector_id: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
 
-class Admission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class AdmissionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     row_count: Annotated[int, Meta(ge=1, le=MAX_CONTRIBUTION_BYTES)]
 
 
@@ -119,7 +119,7 @@ class ContributionApi:
             raise
 
     async def check_admission(self, request: web.Request) -> web.Response:
-        query = parse_parameters(request.query, Admission)
+        query = parse_parameters(request.query, AdmissionQuery)
         archive, _ = await self._open_ledger(request)
         upload_key = (request[CREDENTIAL_KEY].credential_id, archive.name, query.row_count)
         if self._resend_delays.is_delayed(upload_key, time.monotonic()):

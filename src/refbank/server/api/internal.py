@@ -32,7 +32,7 @@ class InternalApi:
 
     def list_endpoints(self) -> list[Endpoint]:
         part_type = "/internal/part-types/{part_type}"
-        admission_routes = self._node.admission.routes if self._node.admission else []
+        rejoin_routes = self._node.rejoin.routes if self._node.rejoin else []
         return [
             Endpoint("POST", "/internal/heartbeats", self.answer_heartbeat, NODES),
             Endpoint("GET", IDENTITY_PATH, self.get_identity, NODES),
@@ -46,10 +46,7 @@ class InternalApi:
             Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
             Endpoint("PUT", part_type + "/disk-reservation", self.reserve_space, NODES),
             Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
-            *(
-                Endpoint(r.method, r.path, cast(Handler, r.handler), NODES)
-                for r in admission_routes
-            ),
+            *(Endpoint(r.method, r.path, cast(Handler, r.handler), NODES) for r in rejoin_routes),
         ]
 
     async def _open_archive(self, request: web.Request) -> Archive:

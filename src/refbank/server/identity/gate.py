@@ -19,7 +19,6 @@ from refbank.errors import AuthenticationError, ConflictError, RefbankError, Una
 from refbank.protocol.credentials import verify_token
 from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
 from refbank.protocol.messages import Member
-from refbank.server.admission.exchange import LATE_PEER_WAIT_SECONDS
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, decode_identity
@@ -43,6 +42,7 @@ from refbank.server.identity.standing import IdentityReport, decide_standing
 from refbank.server.identity.store import OWNER_KEYS, check_store_records, name_store
 from refbank.server.identity.survey import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, Survey
 from refbank.server.identity.upgrade_check import find_history_conflict
+from refbank.server.rejoin.exchange import LATE_PEER_WAIT_SECONDS
 from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 
@@ -292,7 +292,7 @@ class Gate:
         """Return once the node may run. Raises ForeignClusterError for a foreign SQLite file."""
         config = self._config
         try:
-            # The file is the only witness if the disk of a single node is damaged.
+            # The file is the only evidence if the disk of a single node is damaged.
             is_lone = len(self._voters) == 1 and config.member.is_voter
             if self._label.identity is None and is_lone and not self._may_bootstrap:
                 identity = decode_identity(await _read_sqlite_owner(config))

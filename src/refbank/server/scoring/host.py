@@ -6,11 +6,11 @@ import asyncio
 import time
 from collections.abc import Collection, Mapping
 
+from refbank.scoring.local.memory import MemoryGuard
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.ledger.archives import Archives
-from refbank.server.scoring.memory import MemoryGuard
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import Demand
 from refbank.server.scoring.replica import BankReplica

@@ -17,14 +17,14 @@ from refbank.failpoints import trigger_failpoint
 from refbank.files import read_checked_file, write_checked_file
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.scores import ScoreQuery
+from refbank.scoring.local.memory import MemoryGuard
+from refbank.scoring.local.threads import run_at_low_priority
+from refbank.scoring.local.version_selection import Candidate, select_version
 from refbank.search import ExactIndex
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
-from refbank.server.scoring.memory import MemoryGuard
-from refbank.server.scoring.threads import run_at_low_priority
-from refbank.server.scoring.version_selection import Candidate, select_version
 from refbank.storage.blobs import MissingBlobError
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from refbank.search import Cancellation
-from refbank.search.threads import redirect_threads
+from refbank.search.cpu.runtime.threads import redirect_threads
 from refbank.server.scoring.scheduling import Flow, Forecast, Search, SearchQueue
 
 T = TypeVar("T")

@@ -7,14 +7,14 @@ import contextlib
 import time
 from collections.abc import Sequence
 
-from refbank.client.failover import NodeHealth
-from refbank.client.fan_out import FanOut
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.call_options import CallOptions
+from refbank.protocol.failover import NodeHealth
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
+from refbank.scoring.remote.fan_out import FanOut
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost

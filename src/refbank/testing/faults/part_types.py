@@ -9,7 +9,7 @@ import numpy as np
 
 from refbank.client.sync_client import Client
 from refbank.protocol.messages import PartTypeSettings
-from refbank.testing.mixture import Mixture
+from refbank.simulation.mixture import Mixture
 from refbank.vectors import Vectors
 
 _POOL_ROW_COUNT = 8192

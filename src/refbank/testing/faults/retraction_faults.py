@@ -9,10 +9,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from refbank.client.station import Station
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.scores import ScoreResult
+from refbank.station import Station
 from refbank.testing.faults import audit
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
 from refbank.testing.faults.part_types import INSPECTED

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import numpy as np
 
-from refbank.client.station import Station
 from refbank.errors import ConflictError, HeldForReviewError
+from refbank.station import Station
 from refbank.testing.faults.part_types import INSPECTED
 from refbank.testing.faults.summary_load import CALL_TIMEOUT_SECONDS
 from refbank.testing.history import HistoryWriter, RecordingClient, events

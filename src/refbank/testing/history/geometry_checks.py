@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.protocol.manifests import Manifest
-from refbank.testing.history import reference
+from refbank.simulation import brute_force as reference
 from refbank.testing.history.events import Coverage, Score, unpack_array
 from refbank.testing.history.model import RELATIVE_TOLERANCE, Bank, Violation
 from refbank.testing.history.neighbors import Neighbors

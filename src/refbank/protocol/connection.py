@@ -1,0 +1,169 @@
+"""Calls that any node can answer, with failover between the endpoints."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from refbank.concurrency import cancel_tasks
+from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
+from refbank.protocol.cluster_tracker import ClusterTracker
+from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
+from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import GROUP_URLS_HEADER
+from refbank.protocol.transport import Transport
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_SECONDS = 30.0
+_FIRST_PROBE_SECONDS = 0.3
+_MAX_PROBE_INTERVAL_SECONDS = 3.0
+_SILENCE_SECONDS = 0.7
+_UPLOAD_SILENCE_SECONDS = 3.0
+_ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
+
+
+def format_path(part_type: str, *segments: str | int) -> str:
+    return "/".join(["/v1/part-types", validate_name(part_type, "part_type"), *map(str, segments)])
+
+
+class Connection:
+    def __init__(
+        self, endpoints: Sequence[str], token: str, ca_certificate: Path | str | None
+    ) -> None:
+        urls = [endpoints] if isinstance(endpoints, str) else endpoints
+        self.endpoints = [url.rstrip("/") for url in urls]
+        if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in urls):
+            raise InvalidInputError(f"endpoints={endpoints!r}; expected http:// or https:// URLs")
+        if not (token.isascii() and token.strip().isprintable()):
+            raise AuthenticationError("token contains characters that no refbank token has")
+        self.cluster = ClusterTracker()
+        try:
+            self.transport = Transport(token.strip(), ca_certificate, self.cluster)
+        except OSError as error:
+            raise InvalidInputError(
+                f"cannot load ca_certificate={ca_certificate}: {error}"
+            ) from error
+        self.health = NodeHealth()
+        self._probes: dict[str, asyncio.Task[None]] = {}
+        self._answered_at: dict[str, float] = {}
+        self._group_urls: dict[str, list[str]] = {}
+
+    async def _probe_node(self, url: str) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self.transport.request_bytes(
+                url, "GET", "/health", timeout_seconds=_UPLOAD_SILENCE_SECONDS
+            )
+            self._answered_at[url] = time.monotonic()
+
+    async def _wait_until_silent(self, url: str, silence_seconds: float) -> None:
+        """Return when `url` has answered nothing, probes included, for `silence_seconds`.
+
+        A node that is merely busy is not hedged, since that would only add load.
+        """
+        checked_at = started_at = time.monotonic()
+        await asyncio.sleep(_FIRST_PROBE_SECONDS)
+        while True:
+            if self._answered_at.get(url, 0.0) < checked_at:
+                if url not in self._probes or self._probes[url].done():
+                    self._probes[url] = asyncio.create_task(self._probe_node(url))
+                await asyncio.wait([self._probes[url]], timeout=silence_seconds)
+                if self._answered_at.get(url, 0.0) < checked_at:
+                    return
+            checked_at = time.monotonic()
+            await asyncio.sleep(min(checked_at - started_at, _MAX_PROBE_INTERVAL_SECONDS))
+
+    def get_last_answering_url(self) -> str | None:
+        return max(self._answered_at, key=self._answered_at.__getitem__, default=None)
+
+    async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
+        """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
+        if part_type not in self._group_urls:
+            headers, _ = await retry_until_timeout(
+                lambda: self.request_once("GET", format_path(part_type)), timeout_seconds
+            )
+            self._group_urls[part_type] = headers[GROUP_URLS_HEADER].split()
+        return self._group_urls[part_type]
+
+    async def request_once(
+        self,
+        method: str,
+        path: str,
+        *,
+        preferred_urls: Collection[str] = (),
+        first_url: str | None = None,
+        is_live_part: bool = False,
+        **options: Any,
+    ) -> tuple[Mapping[str, str], bytes]:
+        """Return the first answer's headers and body.
+
+        Only `preferred_urls` are tried while one is reachable. `first_url` only changes the order.
+        """
+        preferred = [url for url in self.endpoints if url in preferred_urls]
+        is_upload = "chunks" in options and not is_live_part
+        silence_seconds = _UPLOAD_SILENCE_SECONDS if is_upload else _SILENCE_SECONDS
+
+        def list_urls() -> list[str]:
+            is_reachable = not all(map(self.health.is_unreachable, preferred))
+            urls = self.health.sort_urls(preferred if is_reachable else self.endpoints)
+            return sorted(urls, key=lambda url: url != first_url)
+
+        async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
+            async with self.transport.open_response(
+                url, method, path, timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS, **options
+            ) as response:
+                self._answered_at[url] = time.monotonic()
+                return response.headers, await response.read()
+
+        return await race_nodes(
+            self.health,
+            list_urls,
+            send_request,
+            lambda url: self._wait_until_silent(url, silence_seconds),
+        )
+
+    async def close(self) -> None:
+        await cancel_tasks(self._probes.values())
+        await self.transport.close()
+
+    async def request_bytes(
+        self,
+        method: str,
+        path: str,
+        timeout_seconds: float,
+        admission_request: tuple[str, Mapping[str, int]] | None = None,
+        **options: Any,
+    ) -> bytes:
+        """Retry until the timeout, and return the answer's body.
+
+        After a refusal for overload, the request is sent again only once a GET of the path and
+        query in `admission_request` succeeds. Resending large bodies would add to the overload.
+        """
+        was_overloaded = False
+
+        async def attempt_request() -> bytes:
+            nonlocal was_overloaded
+            if was_overloaded and admission_request:
+                admission_path, query = admission_request
+                urls = options.get("preferred_urls", ())
+                await self.request_once("GET", admission_path, preferred_urls=urls, query=query)
+            try:
+                return (await self.request_once(method, path, **options))[1]
+            except OverloadedError:
+                was_overloaded = True
+                raise
+
+        return await retry_until_timeout(attempt_request, timeout_seconds)
+
+    async def request_json(
+        self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any
+    ) -> T:
+        body = await self.request_bytes(method, path, timeout_seconds, **options)
+        return msgspec.json.decode(body, type=response_type)

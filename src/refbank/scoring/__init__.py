@@ -1,0 +1,1 @@
+"""Exact scoring of a bank, in this process or on other nodes."""

@@ -1,0 +1,1 @@
+"""Versions of a bank in this process's memory."""

@@ -1,0 +1,1 @@
+"""Scoring on other nodes: fan-out to the shards, and the choice of replicas."""

@@ -1,0 +1,179 @@
+"""Sends one score request to every shard of one version. Clients and gateways both use it."""
+
+from __future__ import annotations
+
+import asyncio
+
+import msgspec
+import numpy as np
+
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.failover import NodeHealth
+from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.messages import Credential
+from refbank.protocol.routing import Router
+from refbank.protocol.scores import (
+    SHARD_SCORES_PATH,
+    ScoreQuery,
+    ScoreResult,
+    ShardReply,
+    ShardRequest,
+)
+from refbank.protocol.transport import Transport, create_error
+from refbank.scoring.remote.replicas import Replicas, RouteSource, Shards
+from refbank.vectors import Distances, VectorIds, Vectors
+
+_DEFAULT_OPTIONS = CallOptions()
+
+
+async def request_shard_scores(
+    transport: Transport,
+    url: str,
+    request: ShardRequest,
+    patches: Vectors,
+    upper_bounds: Distances | None = None,
+    excluded_ids: VectorIds | None = None,
+    options: CallOptions = _DEFAULT_OPTIONS,
+) -> tuple[ScoreResult, ShardReply]:
+    """Return one node's scores and the header that came with them."""
+    body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
+    body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
+    header = msgspec.json.encode(request) + options.encode_extension()
+    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body)
+    reply = msgspec.json.decode(frame.header, type=ShardReply)
+    if reply.error is not None:
+        raise create_error(reply.error)
+    distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
+    result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))
+    return result, reply
+
+
+class FanOut:
+    """The scoring path of one part type."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        health: NodeHealth,
+        routes: RouteSource,
+        site: str | None,
+    ) -> None:
+        self._transport, self._health, self._routes, self._site = transport, health, routes, site
+        self._replicas: dict[tuple[Priority, Credential | None], Replicas] = {}
+        self._routing: tuple[Manifest, Router] | None = None
+
+    async def close(self) -> None:
+        for replicas in list(self._replicas.values()):
+            await replicas.close()
+
+    def _get_replicas(self, options: CallOptions) -> Replicas:
+        """A node delays and refuses each caller and priority separately, so the latencies and
+        refusals of one must not change where and when the others are sent or hedged."""
+        key = (options.priority, options.caller)
+        if key not in self._replicas:
+            health = self._health if key == ("live", None) else NodeHealth()
+            probe_options = CallOptions(options.priority, caller=options.caller)
+            header = probe_options.encode_extension(self._routes.get_route().part_type.name)
+            self._replicas[key] = Replicas(
+                self._transport, health, self._routes, self._site, header
+            )
+        return self._replicas[key]
+
+    async def score_patches(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None = None,
+        options: CallOptions = _DEFAULT_OPTIONS,
+    ) -> ScoreResult:
+        """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
+        route = self._routes.get_route()
+        groups = self._get_replicas(options).group_shards(route)
+        if len(groups) > 1:
+            return await self._score_in_two_rounds(groups, patches, query, excluded_ids, options)
+        if query.version is None and route.version > (query.min_version or 0):
+            query = msgspec.structs.replace(query, digest=route.digest)
+        return await self._score_shards(
+            next(iter(groups)), patches, None, query, excluded_ids, options
+        )
+
+    async def _score_shards(
+        self,
+        shards: Shards,
+        patches: Vectors,
+        upper_bounds: Distances | None,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        request = ShardRequest(
+            part_type=self._routes.get_route().part_type.name,
+            shards=shards,
+            query=query,
+            patch_count=len(patches),
+            has_bounds=upper_bounds is not None,
+            has_exclusions=excluded_ids is not None,
+        )
+        return await self._get_replicas(options).send_request(
+            request,
+            lambda url: request_shard_scores(
+                self._transport, url, request, patches, upper_bounds, excluded_ids, options
+            ),
+        )
+
+    async def _load_routing(self, version: int) -> tuple[Manifest, Router]:
+        routing = self._routing
+        if routing is None or routing[0].version != version:
+            encoded = await self._routes.read_version_file(version, "manifest")
+            manifest = decode_manifest(encoded)
+            if routing is not None and routing[0].router == manifest.router:
+                router = routing[1]
+            else:
+                router = Router.decode(await self._routes.read_version_file(version, "router"))
+            routing = self._routing = (manifest, router)
+        return routing
+
+    async def _score_in_two_rounds(
+        self,
+        groups: dict[Shards, int],
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        """Send each patch to its home shard, then to each shard that could hold a nearer row."""
+        manifest, router = await self._load_routing(
+            query.version or max(query.min_version or 0, min(groups.values()))
+        )
+        shard_query = ScoreQuery(
+            version=manifest.version, digest=manifest.digest, extractor_id=query.extractor_id
+        )
+        home_shards, lower_bounds = await asyncio.to_thread(router.route_patches, patches)
+        distances, vector_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+
+        async def score_group(shards: Shards, is_first_round: bool) -> None:
+            selected = np.isin(home_shards, shards)
+            if not is_first_round:
+                selected = ~selected & (lower_bounds[:, shards].min(axis=1) <= distances)
+            rows = np.flatnonzero(selected)
+            # In the first round every shard confirms the digest, even for zero patches.
+            if not is_first_round and len(rows) == 0:
+                return
+            upper_bounds = None if is_first_round else distances[rows]
+            ids = None if excluded_ids is None else excluded_ids[rows]
+            result = await self._score_shards(
+                shards, patches[rows], upper_bounds, shard_query, ids, options
+            )
+            if result.digest != manifest.digest:
+                raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
+            is_nearer = (result.distances < distances[rows]) | (
+                (result.distances == distances[rows]) & (result.vector_ids < vector_ids[rows])
+            )
+            distances[rows[is_nearer]] = result.distances[is_nearer]
+            vector_ids[rows[is_nearer]] = result.vector_ids[is_nearer]
+
+        for is_first_round in (True, False):
+            await gather_or_cancel(score_group(shards, is_first_round) for shards in groups)
+        return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)

@@ -1,0 +1,231 @@
+"""A client's scoring state for one part type: its cached route and its version floor."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import random
+import time
+
+import msgspec
+import numpy as np
+
+from refbank.concurrency import cancel_tasks
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.protocol.failover import retry_until_timeout
+from refbank.protocol.messages import Route
+from refbank.protocol.npy import encode_array
+from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.scoring.remote.fan_out import FanOut
+from refbank.scoring.remote.preconnection import connect_to_replicas
+from refbank.vectors import VectorIds, Vectors, reshape_to_rows
+
+ROUTE_LIFETIME_SECONDS = 10.0
+_MIN_REFRESH_INTERVAL_SECONDS = 0.25
+_ROUTE_URL_CHANGE_PROBABILITY = 0.1  # a partitioned endpoint can give a usable but stale route
+_REQUEST_BYTES = 8 * 2**20
+_REQUEST_PATCH_COUNT = 2**16
+_OVERLOAD_SECONDS_PER_PART = 0.5
+_MAX_RETRY_TOKENS = 10.0
+_RETRY_TOKENS_PER_ANSWER = 0.05
+
+
+class Scorer:
+    def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
+        self._connection, self._part_type, self._site = connection, part_type, site
+        self._fan_out = FanOut(connection.transport, connection.health, self, site)
+        self._route: Route | None = None
+        self._route_cluster_id: str | None = None
+        self._route_url: str | None = None  # reused until a failure, to save TLS handshakes
+        self._refresh_task: asyncio.Task[None] | None = None
+        self._preparation: asyncio.Task[None] | None = None
+        self._refreshed_at = -float("inf")
+        self._first_route_lock = asyncio.Lock()
+        self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
+        self._retry_tokens = _MAX_RETRY_TOKENS
+        self.floor: tuple[int, str] | None = None
+
+    def raise_floor(self, version: int, digest: str) -> None:
+        if self.floor is None or version > self.floor[0]:
+            self.floor = (version, digest)
+
+    def get_route(self) -> Route:
+        assert self._route is not None
+        return self._route
+
+    def request_refresh(self) -> None:
+        is_due = time.monotonic() - self._refreshed_at > _MIN_REFRESH_INTERVAL_SECONDS
+        if is_due and (self._refresh_task is None or self._refresh_task.done()):
+            self._refresh_task = asyncio.create_task(self._refresh_route_quietly())
+
+    def start_preparation(self) -> None:
+        async def prepare_scoring() -> None:
+            with contextlib.suppress(RefbankError, TimeoutError):
+                async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+                    await self._fetch_first_route()
+                    await connect_to_replicas(self._connection, self.get_route(), self._site)
+
+        if self._preparation is None or self._preparation.done():
+            self._preparation = asyncio.create_task(prepare_scoring())
+
+    async def read_version_file(self, version: int, name: str) -> bytes:
+        path = format_path(self._part_type, "versions", version, name)
+        return (await self._connection.request_once("GET", path))[1]
+
+    async def close(self) -> None:
+        await cancel_tasks([task for task in (self._refresh_task, self._preparation) if task])
+        await self._fan_out.close()
+
+    async def _refresh_route(self) -> None:
+        self._refreshed_at = time.monotonic()
+        connection, path = self._connection, format_path(self._part_type, "route")
+        if self._route is not None and not self._route.has_quorum:
+            # A node that is cut off cannot know of newer versions or a restore; another may.
+            self._route_url = random.choice(connection.endpoints)
+        elif (
+            self._route_url is None
+            or connection.health.is_unreachable(self._route_url)
+            or random.random() < _ROUTE_URL_CHANGE_PROBABILITY
+        ):
+            self._route_url = connection.health.sort_urls(connection.endpoints)[0]
+        _, body = await connection.request_once("GET", path, first_url=self._route_url)
+        if connection.health.is_unreachable(self._route_url):
+            self._route_url = connection.get_last_answering_url()
+        self._route = msgspec.json.decode(body, type=Route)
+        self._route_cluster_id = connection.cluster.cluster_id
+        # A sole replica may be the next node of a rolling restart, once the other one is back.
+        seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
+        # Stations that start together must not refresh together.
+        self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
+
+    def _has_route(self) -> bool:
+        """Return False also for the route of a cluster that a restore has replaced."""
+        is_current = self._route_cluster_id == self._connection.cluster.cluster_id
+        return self._route is not None and is_current
+
+    async def _fetch_first_route(self) -> None:
+        async with self._first_route_lock:  # Concurrent requests would each open a connection.
+            if not self._has_route():
+                await self._refresh_route()
+
+    async def _refresh_route_quietly(self) -> None:
+        with contextlib.suppress(RefbankError, TimeoutError):
+            async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
+                await self._refresh_route()
+
+    async def _score_once(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        if not self._has_route():
+            await self._fetch_first_route()
+        elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
+            self.request_refresh()
+        reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
+        try:
+            return await self._fan_out.score_patches(patches, query, excluded_ids, options)
+        except UnavailableError as error:
+            if not isinstance(error, OverloadedError):
+                # Not `sort_urls`, which prefers the nodes in use: without a reachable voter, a
+                # plant's nodes know only their own site's replicas.
+                self._route_url = random.choice(self._connection.endpoints)
+            # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
+            # versions that the replicas no longer hold.
+            is_old = query.version is not None and type(error) is UnavailableError
+            if not is_old and not isinstance(error, NodeUnreachableError):
+                raise
+            parameters, chunks = msgspec.structs.asdict(query), [*encode_array(patches)]
+            if excluded_ids is not None:
+                parameters["excluded_count"] = excluded_ids.size
+                chunks.append(excluded_ids.tobytes())
+            headers, body = await self._connection.request_once(
+                "POST",
+                format_path(self._part_type, "scores"),
+                first_url=self._connection.get_last_answering_url(),
+                is_live_part=options.priority == "live",
+                headers=options.encode_headers(),
+                query=parameters,
+                chunks=chunks,
+            )
+            return ScoreResult.decode(headers, body)
+
+    async def _score_batch(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        timeout_seconds: float,
+        excluded_ids: VectorIds | None,
+        priority: Priority,
+    ) -> ScoreResult:
+        options = CallOptions(priority, time.monotonic() + timeout_seconds)
+
+        async def attempt_scoring() -> ScoreResult:
+            if self.floor is None or query.version not in (None, self.floor[0]):
+                return await self._score_once(patches, query, excluded_ids, options)
+            version, digest = self.floor
+            floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
+            return await self._score_once(patches, floor_query, excluded_ids, options)
+
+        def may_retry_overload(elapsed_seconds: float) -> bool:
+            """A background request waits. A live part is retried briefly, and only within a budget
+            that a sustained overload exhausts, since retries would then deepen it."""
+            if priority == "background":
+                return True
+            part_count = max(1.0, len(patches) / PATCHES_PER_PART)
+            if elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count**2:
+                return False
+            if part_count >= 2:
+                return True
+            if self._retry_tokens < 1:
+                return False
+            self._retry_tokens -= 1
+            return True
+
+        result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
+        self._retry_tokens = min(self._retry_tokens + _RETRY_TOKENS_PER_ANSWER, _MAX_RETRY_TOKENS)
+        return result
+
+    async def score_patches(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        timeout_seconds: float | None,
+        excluded_ids: VectorIds | None,
+        priority: Priority = "live",
+    ) -> ScoreResult:
+        """Score any number of patches on one version, which is at or above the floor."""
+        batch_size = min(_REQUEST_BYTES // patches[0].nbytes, _REQUEST_PATCH_COUNT)
+        starts = range(0, len(patches), batch_size)
+        if timeout_seconds is None:
+            timeout_seconds = DEFAULT_TIMEOUT_SECONDS * len(starts)
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            results: list[ScoreResult] = []
+            batch_query = query
+            for start in starts:
+                batch = patches[start : start + batch_size]
+                ids = None if excluded_ids is None else excluded_ids[start : start + batch_size]
+                remaining_seconds = round(max(deadline - time.monotonic(), 0.0), 3)
+                results.append(
+                    await self._score_batch(batch, batch_query, remaining_seconds, ids, priority)
+                )
+                version, digest = results[0].version, results[0].digest
+                batch_query = msgspec.structs.replace(query, version=version, digest=digest)
+            digests = {result.digest for result in results}
+            if self.floor is not None and self.floor[0] == version:
+                digests.add(self.floor[1])
+            if len(digests) > 1:
+                raise UnavailableError(f"version={version} has conflicting digests {digests}")
+            # A concurrent call may have raised the floor while this one was in flight.
+            if query.version is not None or self.floor is None or version >= self.floor[0]:
+                break
+        self.raise_floor(version, digest)
+        distances = np.concatenate([result.distances for result in results])
+        vector_ids = np.concatenate([result.vector_ids for result in results])
+        return ScoreResult(version, digest, distances, vector_ids).finalize(query.top_count)

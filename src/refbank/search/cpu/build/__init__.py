@@ -1,0 +1,1 @@
+"""Builds an index. Its choices affect speed, never results."""

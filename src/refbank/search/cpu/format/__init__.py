@@ -1,0 +1,1 @@
+"""The structures of an index, which its build writes and its queries read."""

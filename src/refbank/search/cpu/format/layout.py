@@ -1,0 +1,182 @@
+"""The stored layout of an index, which is the same on every CPU.
+
+A partition divides rows into cells. A cell has a center and either a basis of principal axes or
+the identity basis. A segment holds rows encoded in the cells of one partition; its rows in one
+cell are a chunk. A chunk is a sequence of leaves of at most 64 rows, in groups of at most 16.
+"""
+
+from __future__ import annotations
+
+from typing import TypeVar
+
+import numpy as np
+from numba import float32, int16, int32, int64, uint8
+from numba.types import CPointer
+from numpy.typing import NDArray
+
+from refbank.search.cpu.runtime.compiler import compile_inline
+from refbank.search.cpu.runtime.structs import Pointer, StructPointer, StructType, cast_pointer
+
+FORMAT_VERSION = 4
+
+LEAF_ROWS = 64
+LEAF_VECTOR_BYTES = 4 * LEAF_ROWS
+# A leaf is float32 terms[64], followed by its stages. A stage is float32 tail_norms[64], the norms
+# of all that follows its axes, then uint8 codes[axis_count / 4][64][4]. The first stage has
+# HEAD_AXES axes, each further one doubles their total, and the last one takes all that remain.
+HEAD_AXES = 32
+MAX_STAGE_COUNT = 4
+CODE_OFFSET = 128  # Added to a signed row code to store it as uint8.
+ROW_CODE_LIMIT = 127
+NIBBLE_MIDPOINT = np.float32(7.5)  # Subtracted from a 4-bit residual code to decode it.
+
+PANEL_AXES = 16  # A basis is int16 [rank / 16][width / 2][16][2], and ranks are multiples of 16.
+WORD_SCALE = 32000  # The int16 value of 1.0 in a unit vector.
+
+BOX_LANES = 16
+BOX_AXES = PANEL_AXES + 1  # The first panel's coordinates, then the residual norm.
+# A box block is float32 [BOX_AXES][low, high][BOX_LANES]. A chunk has one block for every 16
+# groups, followed by one block for the leaves of each group.
+BOX_BLOCK_SIZE = BOX_AXES * 2 * BOX_LANES
+GROUP_ROWS = BOX_LANES * LEAF_ROWS
+
+SKETCH_AXES = 32  # A sketch is the mean of a vector's complete blocks of this many elements.
+
+CELL = StructType(
+    "Cell",
+    basis_start=int64,  # -1 for the identity basis
+    leaf_bytes=int32,
+    stage_count=int32,
+    rank=int64,
+    has_residuals=int32,  # whether the rank is below the dimension
+    projection_error=float32,  # bound on the coordinates' error, relative to the offset's norm
+    typical_radius=float32,
+    typical_residual=float32,
+)
+CENTER_CODES = StructType(
+    "CenterCodes",
+    dimension=int64,
+    width=int64,
+    block_count=int64,
+    origin=CPointer(float32),
+    blocks=CPointer(uint8),
+)
+PARTITION = StructType(
+    "Partition",
+    dimension=int64,
+    width=int64,
+    cell_count=int64,
+    cells=CELL,
+    centers=CPointer(float32),
+    bases=CPointer(int16),
+)
+CHUNK = StructType(
+    "Chunk",
+    row_start=int64,
+    leaf_start=int64,
+    leaf_count=int64,
+    group_start=int64,
+    group_count=int64,
+    code_start=int64,
+    box_start=int64,
+    residual_start=int64,
+)
+LEAF = StructType(
+    "Leaf",
+    **{f"scale_{stage}": float32 for stage in range(MAX_STAGE_COUNT)},
+    error=float32,
+    row_start=int32,
+    cell=int32,
+)
+# Describes the approximation of a row by its leaf codes plus its 4-bit residual codes.
+RESIDUAL = StructType(
+    "Residual", squared_norm=float32, scale=float32, error=float32, residual_norm=float32
+)
+SEGMENT = StructType(
+    "Segment",
+    chunks=CHUNK,
+    leaves=LEAF,
+    group_leaves=CPointer(int32),  # each group's first leaf, counted from the chunk's first
+    live_masks=CPointer(int64),  # per leaf; a bit is clear for padding and for a removed row
+    boxes=CPointer(float32),
+    codes=CPointer(uint8),
+    residuals=RESIDUAL,
+    nibbles=CPointer(uint8),
+    vectors=CPointer(float32),
+    row_ids=CPointer(int64),
+)
+PLANES = StructType(
+    "Planes",
+    center_codes=CENTER_CODES,  # one center per group, then the anchors without a group
+    table=CPointer(int16),  # [anchor][support, slope][group], rounded up
+    scales=CPointer(float32),  # [anchor][support, slope]
+)
+SEPARATORS = StructType(
+    "Separators",
+    center_codes=CENTER_CODES,  # one site per component
+    robust_codes=CENTER_CODES,  # sites that tolerate more noise in the minor axes
+    component_cells=CPointer(int64),  # 0 for a component without a cell of its own
+    column_count=int64,  # cells, padded to a multiple of 16
+    normals=CPointer(uint8),  # [component][cell / 16][width / 4][16][4]
+    scales=CPointer(float32),  # [component][cell]; shortens a normal to a length of at most 1
+)
+PART = StructType(
+    "Part",
+    partition=PARTITION,
+    center_codes=CENTER_CODES,
+    radii=CPointer(float32),  # per cell; covers every segment and the center's code error
+    row_radii=CPointer(float32),  # per cell; covers every segment, also with separators
+    segment_count=int64,
+    segments=SEGMENT,
+    plane_cell=int64,  # the cell that has `planes` in the first segment, or -1
+    planes=PLANES,
+    has_separators=int64,  # If so, they replace the balls, and `radii` is zero.
+    separators=SEPARATORS,
+    supports=CPointer(float32),  # [component][cell]; covers every segment
+)
+HOMES = StructType(
+    "Homes",
+    count=int64,
+    center_codes=CENTER_CODES,  # of the sketches of the centers
+    columns=CPointer(int64),  # each home cell's index among the padded cells of all parts
+    clearances=CPointer(float32),
+)
+
+Count = TypeVar("Count", int, NDArray[np.int64])
+
+
+@compile_inline
+def get_leaf_block(
+    segment: StructPointer, chunk: StructPointer, cell: StructPointer, leaf: int
+) -> Pointer:
+    """Return the header and codes of leaf number `leaf` of `chunk`."""
+    return segment.codes + (chunk.code_start + leaf * cell.leaf_bytes)
+
+
+@compile_inline
+def get_leaf_scales(leaf: StructPointer) -> Pointer:
+    """Return the scales of the leaf's codes, one per stage."""
+    return cast_pointer(leaf, np.float32)
+
+
+@compile_inline
+def get_stage_axes(cell: StructPointer, stage: int) -> tuple[int, int]:
+    """Return the first axis of `stage` and its number of axes."""
+    start = (HEAD_AXES // 2 << stage) & -HEAD_AXES
+    return start, (cell.rank if stage == cell.stage_count - 1 else HEAD_AXES << stage) - start
+
+
+@compile_inline
+def get_stage_offset(stage: int, first_axis: int) -> int:
+    """Return the number of bytes that precede `stage` in a leaf."""
+    return LEAF_VECTOR_BYTES * (1 + stage) + LEAF_ROWS * first_axis
+
+
+def count_blocks(count: Count, block_size: int) -> Count:
+    """Return `count / block_size`, rounded up."""
+    return (count + block_size - 1) // block_size
+
+
+def compute_width(dimension: int) -> int:
+    """Return the length to which centers, offsets and residuals are padded with zeros."""
+    return count_blocks(dimension, 128) * 128

@@ -1,0 +1,208 @@
+"""A partition with the segments that are encoded in it."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, fields, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.cpu.build.strata import NormRange, compute_norms
+from refbank.search.cpu.build.training import train_partition
+from refbank.search.cpu.format.centers import CenterCodes
+from refbank.search.cpu.format.layout import (
+    CELL,
+    CHUNK,
+    LEAF,
+    LEAF_ROWS,
+    PLANES,
+    RESIDUAL,
+    SEGMENT,
+    SEPARATORS,
+)
+from refbank.search.cpu.format.partition import Partition
+from refbank.search.cpu.format.planes import Planes
+from refbank.search.cpu.format.segment import Segment, encode_segment
+from refbank.search.cpu.format.separators import Separators
+from refbank.search.cpu.runtime.structs import Struct, allocate_aligned
+from refbank.vectors import VectorIds, Vectors
+
+# Each later segment or part is this many times smaller than its predecessor, or is merged with it.
+SIZE_RATIO = 4
+MAX_STRAY_ROWS = 4096
+_RECORD_DTYPES = {
+    "cells": CELL.record_dtype,
+    "chunks": CHUNK.record_dtype,
+    "leaves": LEAF.record_dtype,
+    "residuals": RESIDUAL.record_dtype,
+}
+
+
+@dataclass(frozen=True, eq=False)
+class Part:
+    """The first segment holds the rows that the partition was trained on."""
+
+    partition: Partition
+    segments: tuple[Segment, ...]
+    planes: Planes | None
+
+    @classmethod
+    def build(
+        cls,
+        vectors: Vectors,
+        row_ids: VectorIds,
+        thread_count: int,
+        query_count: float = np.inf,
+        query_sample: Vectors | None = None,
+    ) -> Part:
+        """Train a partition on at least one row, and encode the rows."""
+        partition, labels, clusters = train_partition(
+            vectors, query_count, thread_count, query_sample
+        )
+        segment = encode_segment(partition, vectors, row_ids, labels, clusters, thread_count)
+        if not clusters.any():
+            return cls(partition, (segment,), None)
+        plane_cell = int(labels[clusters.argmax()])
+        return cls(
+            partition, (segment,), Planes.encode(segment, plane_cell, thread_count, query_sample)
+        )
+
+    @classmethod
+    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Part:
+        """Wrap the result of `get_arrays` without copying it."""
+
+        def load(owner_type: Any, prefix: str) -> Any:
+            values: dict[str, Any] = {}
+            for name in (field.name for field in fields(owner_type)):
+                if name.endswith("_codes"):
+                    values[name] = load(CenterCodes, prefix + name.removesuffix("codes"))
+                elif name == "dimension":
+                    values[name] = arrays["vectors"].shape[1]
+                elif name in ("separators", "supports") and "separator_robust_origin" not in arrays:
+                    values[name] = None
+                elif name == "norm_range" and name not in arrays:
+                    values[name] = np.array(NormRange.measure(compute_norms(arrays["vectors"])))
+                elif name == "separators":
+                    values[name] = load(Separators, "separator_")
+                else:
+                    array = np.asarray(arrays[prefix + name])
+                    values[name] = array.view(_RECORD_DTYPES.get(name, array.dtype))
+            return owner_type(**values)
+
+        # Release 0.1.0 wrote "plane_". It must not find "planes_", whose anchors can lack groups.
+        prefixes = [prefix for prefix in ("planes_", "plane_") if prefix + "table" in arrays]
+        planes = load(Planes, prefixes[0]) if prefixes else None
+        return cls(load(Partition, ""), (load(Segment, ""),), planes)
+
+    def get_arrays(self) -> dict[str, NDArray[Any]]:
+        """Return read-only arrays of plain dtypes for a part with one segment."""
+        (segment,) = self.segments
+        owners: list[tuple[str, Any]] = [("", segment), ("", self.partition)]
+        owners.append(("center_", self.partition.center_codes))
+        if self.planes:
+            owners += [("planes_", self.planes), ("planes_center_", self.planes.center_codes)]
+        if separators := self.partition.separators:
+            owners += [("separator_", separators), ("separator_center_", separators.center_codes)]
+            owners.append(("separator_robust_", separators.robust_codes))
+        arrays = {}
+        for prefix, owner in owners:
+            for name in (field.name for field in fields(owner)):
+                if isinstance(array := getattr(owner, name), np.ndarray):
+                    view = array.view(np.uint8 if name in _RECORD_DTYPES else array.dtype)
+                    view.flags.writeable = False
+                    arrays[prefix + name] = view
+        return arrays
+
+    @property
+    def plane_column_count(self) -> int:
+        """The padded number of the centers among which a query chooses its hyperplanes."""
+        owner = self.planes or self.partition.separators
+        return owner.center_codes.block_count * LEAF_ROWS if owner else 0
+
+    @property
+    def live_count(self) -> int:
+        return sum(segment.live_count for segment in self.segments)
+
+    @cached_property
+    def norm_range(self) -> NormRange:
+        """The extremes of all segments, and the median of the first."""
+        lows, medians, highs = np.array([segment.norm_range for segment in self.segments]).T
+        return NormRange(float(lows.min()), float(medians[0]), float(highs.max()))
+
+    @property
+    def column_count(self) -> int:
+        return self.partition.center_codes.block_count * LEAF_ROWS
+
+    @cached_property
+    def record(self) -> dict[str, Any]:
+        """The fields of `layout.PART`."""
+        center_codes, separators = self.partition.center_codes, self.partition.separators
+        radii = allocate_aligned(self.column_count, np.float32)
+        row_radii = np.max([segment.radii for segment in self.segments], axis=0)
+        if not separators:
+            radii[: len(row_radii)] = row_radii + center_codes.errors
+        supports = [segment.supports for segment in self.segments if segment.supports is not None]
+        return {
+            "partition": self.partition.struct,
+            "center_codes": center_codes.struct,
+            "radii": radii,
+            "row_radii": row_radii,
+            "segment_count": len(self.segments),
+            "segments": Struct(SEGMENT, [segment.get_fields() for segment in self.segments]),
+            "plane_cell": self.planes.cell[0] if self.planes else -1,
+            "planes": self.planes.struct if self.planes else Struct(PLANES, []),
+            "has_separators": separators is not None,
+            "separators": separators.struct if separators else Struct(SEPARATORS, []),
+            "supports": np.max(supports, axis=0) if supports else np.empty(0, np.float32),
+        }
+
+    def add_rows(
+        self, vectors: Vectors, row_ids: VectorIds, thread_count: int
+    ) -> tuple[Part, Vectors, VectorIds]:
+        """Return the part with the rows that fit its cells, and the rows that need other cells.
+
+        The new last segment absorbs smaller added segments, whose rows may be returned too.
+        """
+        labels, fits = self.partition.assign_rows(vectors, thread_count)
+        segments = list(self.segments)
+        while len(segments) > 1 and segments[-1].live_count < SIZE_RATIO * np.count_nonzero(fits):
+            segment = segments.pop()
+            labels = np.concatenate([segment.get_labels(segment.get_live_positions()), labels])
+            fits = np.concatenate([np.ones(segment.live_count, np.bool_), fits])
+            vectors, row_ids = collect_rows([segment], vectors, row_ids)
+        # The widest cell accepts nearly any row. If it more than doubles, they are new clusters.
+        trained_count = segments[0].chunks["leaf_count"][0] * LEAF_ROWS
+        if np.count_nonzero(labels == 0) > max(trained_count, MAX_STRAY_ROWS):
+            fits &= labels != 0
+        if fits.any():
+            kept = slice(None) if fits.all() else fits
+            rows = vectors[kept], row_ids[kept], labels[kept], np.zeros_like(labels[kept])
+            segments.append(encode_segment(self.partition, *rows, thread_count))
+        return replace(self, segments=tuple(segments)), vectors[~fits], row_ids[~fits]
+
+
+def group_parts(parts: Sequence[Part]) -> list[list[Part]]:
+    """Return the parts of each stratum, in their given order."""
+    strata: list[list[Part]] = []
+    for part in parts:
+        for stratum in strata:
+            if stratum[0].norm_range.accept_norms(part.norm_range.median):
+                stratum.append(part)
+                break
+        else:
+            strata.append([part])
+    return strata
+
+
+def collect_rows(
+    segments: Sequence[Segment], vectors: Vectors, row_ids: VectorIds
+) -> tuple[Vectors, VectorIds]:
+    """Return the live rows of `segments` followed by the given rows."""
+    live = [(segment, segment.get_live_positions()) for segment in segments]
+    return (
+        np.concatenate([*(segment.vectors[positions] for segment, positions in live), vectors]),
+        np.concatenate([*(segment.row_ids[positions] for segment, positions in live), row_ids]),
+    )

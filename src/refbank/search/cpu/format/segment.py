@@ -1,0 +1,218 @@
+"""Immutable rows encoded in the cells of a partition."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.cpu.build.encoding import ENCODE_TASK, allocate_encoding_buffers, encode_leaves
+from refbank.search.cpu.build.ordering import order_rows
+from refbank.search.cpu.build.strata import NormRange, compute_norms
+from refbank.search.cpu.format.layout import (
+    BOX_AXES,
+    BOX_BLOCK_SIZE,
+    BOX_LANES,
+    CHUNK,
+    GROUP_ROWS,
+    LEAF,
+    LEAF_ROWS,
+    RESIDUAL,
+    SEGMENT,
+    count_blocks,
+)
+from refbank.search.cpu.format.partition import Indices, Partition
+from refbank.search.cpu.runtime.structs import allocate_aligned, create_struct
+from refbank.search.cpu.runtime.threads import (
+    MIN_THREAD_ROWS,
+    limit_blas_threads,
+    map_in_threads,
+    run_in_ranges,
+)
+from refbank.vectors import VectorIds, Vectors
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The arrays of `layout.SEGMENT`, the cells' extents, and the positions in row id order."""
+
+    chunks: NDArray[Any]
+    leaves: NDArray[Any]
+    group_leaves: NDArray[np.int32]
+    live_masks: NDArray[np.int64]
+    boxes: NDArray[np.float32]
+    codes: NDArray[np.uint8]
+    residuals: NDArray[Any]
+    nibbles: NDArray[np.uint8]
+    vectors: Vectors
+    row_ids: VectorIds
+    radii: NDArray[np.float32]
+    id_order: NDArray[np.int32]
+    norm_range: NDArray[np.float64]  # a `NormRange` that includes the removed rows
+    supports: NDArray[np.float32] | None = None  # if the partition has separators
+
+    @cached_property
+    def live_count(self) -> int:
+        return int(np.bitwise_count(self.live_masks.view(np.uint64)).sum())
+
+    def get_live_positions(self) -> Indices:
+        """Return the positions of the rows that have not been removed."""
+        bits = np.flatnonzero(np.unpackbits(self.live_masks.view(np.uint8), bitorder="little"))
+        positions: Indices = self.leaves["row_start"][bits // LEAF_ROWS] + bits % LEAF_ROWS
+        return positions
+
+    def get_labels(self, positions: Indices) -> Indices:
+        """Return the cell of the row at each position."""
+        return np.searchsorted(self.chunks["row_start"], positions, side="right") - 1
+
+    def find_rows(self, row_ids: VectorIds) -> tuple[NDArray[np.bool_], Indices]:
+        """Return which of `row_ids` are live in this segment, and the positions of those."""
+        # A binary search; np.searchsorted would first convert all of `id_order` to int64.
+        ranks, size = np.zeros(len(row_ids), np.int64), len(self.row_ids)
+        while size > 1:
+            half = size // 2
+            ranks += half * (self.row_ids[self.id_order[ranks + half]] <= row_ids)
+            size -= half
+        positions = self.id_order[ranks].astype(np.int64)
+        leaves, bits = self._locate_bits(positions)
+        is_live = (self.row_ids[positions] == row_ids) & (self.live_masks[leaves] & bits != 0)
+        return is_live, positions[is_live]
+
+    def remove_rows(self, positions: Indices) -> Segment:
+        """Return a segment that shares all arrays except the live masks."""
+        if len(positions) == 0:
+            return self
+        live_masks = self.live_masks.copy()
+        leaves, bits = self._locate_bits(positions)
+        np.bitwise_and.at(live_masks, leaves, ~bits)
+        return replace(self, live_masks=live_masks)
+
+    def _locate_bits(self, positions: Indices) -> tuple[Indices, Indices]:
+        leaves = np.searchsorted(self.leaves["row_start"], positions, side="right") - 1
+        return leaves, np.int64(1) << (positions - self.leaves["row_start"][leaves])
+
+    def get_group_rows(self, cell: int) -> Indices:
+        """Return the first position of each of the cell's groups, then the end of the last."""
+        chunk = self.chunks[cell]
+        leaves = self.group_leaves[chunk["group_start"] :][: chunk["group_count"]]
+        leaf_rows = np.append(self.leaves["row_start"].astype(np.int64), len(self.row_ids))
+        rows: Indices = leaf_rows[chunk["leaf_start"] + np.append(leaves, chunk["leaf_count"])]
+        return rows
+
+    def get_fields(self) -> dict[str, NDArray[Any]]:
+        """Return the fields of `layout.SEGMENT`."""
+        return {name: getattr(self, name) for name in SEGMENT.fields}
+
+
+def _split_runs(run_starts: Indices, size: int) -> Indices:
+    """Return the first rows of the pieces of at most `size` rows into which the runs divide."""
+    counts = count_blocks(np.diff(run_starts), size)
+    numbers = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
+    starts: Indices = np.repeat(run_starts[:-1], counts) + size * numbers
+    return starts
+
+
+def encode_segment(
+    partition: Partition,
+    vectors: Vectors,
+    row_ids: VectorIds,
+    labels: Indices,
+    clusters: Indices,
+    thread_count: int,
+) -> Segment:
+    """Copy and encode at least one row. `labels` are cells, and no group mixes `clusters`."""
+    cells = partition.cells
+    order, run_starts, radii = order_rows(partition, vectors, labels, clusters, thread_count)
+    leaf_rows, group_rows = _split_runs(run_starts, LEAF_ROWS), _split_runs(run_starts, GROUP_ROWS)
+    leaf_cells, group_cells = labels[order[leaf_rows]], labels[order[group_rows]]
+    row_counts, leaf_counts, group_counts = (
+        np.bincount(values, minlength=len(cells)) for values in (labels, leaf_cells, group_cells)
+    )
+    has_residuals = cells["has_residuals"] != 0
+    sizes = {
+        "row_start": row_counts,
+        "leaf_start": leaf_counts,
+        "group_start": group_counts,
+        "code_start": leaf_counts * cells["leaf_bytes"],
+        "box_start": (count_blocks(group_counts, BOX_LANES) + group_counts) * BOX_BLOCK_SIZE,
+        "residual_start": row_counts * has_residuals,
+    }
+    chunks = CHUNK.allocate(len(cells))
+    chunks["leaf_count"], chunks["group_count"] = leaf_counts, group_counts
+    for name, counts in sizes.items():
+        chunks[name] = np.cumsum(counts) - counts
+    leaves = LEAF.allocate(len(leaf_rows))
+    leaves["cell"], leaves["row_start"] = leaf_cells, leaf_rows
+    leaf_sizes = np.diff(leaf_rows, append=len(labels))
+    first_leaves = np.searchsorted(leaf_rows, group_rows)
+    residual_count = sizes["residual_start"].sum()
+    ordered_ids = row_ids[order]
+    segment = Segment(
+        chunks=chunks,
+        leaves=leaves,
+        group_leaves=(first_leaves - chunks["leaf_start"][group_cells]).astype(np.int32),
+        live_masks=~(np.int64(-2) << (leaf_sizes - 1)),
+        boxes=allocate_aligned(sizes["box_start"].sum(), np.float32),
+        codes=allocate_aligned(sizes["code_start"].sum(), np.uint8),
+        residuals=RESIDUAL.allocate(residual_count),
+        nibbles=allocate_aligned(residual_count * partition.width // 2, np.uint8),
+        vectors=allocate_aligned(vectors.size, np.float32).reshape(vectors.shape),
+        row_ids=ordered_ids,
+        radii=radii,
+        id_order=np.argsort(ordered_ids).astype(np.int32),
+        norm_range=np.array(NormRange.measure(compute_norms(vectors))),
+    )
+    leaf_boxes = np.empty((len(leaves), 2, BOX_AXES), np.float32)
+    leaf_boxes[:, 0], leaf_boxes[:, 1] = np.inf, -np.inf
+
+    def process_range(start: int, end: int) -> None:
+        rows = slice(leaf_rows[start], leaf_rows[end - 1] + leaf_sizes[end - 1])
+        # mode="raise" would write to a temporary copy first.
+        np.take(vectors, order[rows], axis=0, out=segment.vectors[rows], mode="clip")
+        create_struct(
+            ENCODE_TASK,
+            partition=partition.struct,
+            segment=create_struct(SEGMENT, **segment.get_fields()),
+            leaf_start=start,
+            leaf_end=end,
+            leaf_sizes=leaf_sizes,
+            leaf_boxes=leaf_boxes,
+            **allocate_encoding_buffers(
+                partition.width, cells["rank"][has_residuals].max(initial=0)
+            ),
+        ).run_kernel(encode_leaves)
+
+    run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)
+    _arrange_boxes(segment, leaf_boxes, first_leaves)
+    if not (separators := partition.separators):
+        return segment
+    supports = np.full(separators.scales.shape, -np.inf, np.float32)
+
+    def measure_cell(cell: int) -> None:
+        rows = segment.vectors[chunks["row_start"][cell] :][: row_counts[cell]]
+        supports[:, cell] = separators.measure_supports(cell, rows)
+
+    with limit_blas_threads():
+        map_in_threads(measure_cell, np.flatnonzero(row_counts).tolist(), thread_count)
+    return replace(segment, supports=supports)
+
+
+def _arrange_boxes(
+    segment: Segment, leaf_boxes: NDArray[np.float32], first_leaves: Indices
+) -> None:
+    """Write the box blocks. An unused lane is at an infinite distance from every query."""
+    blocks = segment.boxes.reshape(-1, BOX_AXES, 2, BOX_LANES).transpose(0, 3, 2, 1)
+    segment.boxes[:] = np.inf
+    chunks = segment.chunks[segment.leaves["cell"][first_leaves]]
+    first_blocks = chunks["box_start"] // BOX_BLOCK_SIZE
+    numbers = np.arange(len(first_leaves)) - chunks["group_start"]
+    for side, operation in enumerate((np.minimum, np.maximum)):
+        bounds = operation.reduceat(leaf_boxes[:, side], first_leaves)
+        blocks[first_blocks + numbers // BOX_LANES, numbers % BOX_LANES, side] = bounds
+    leaf_blocks = first_blocks + count_blocks(chunks["group_count"], BOX_LANES) + numbers
+    leaf_counts = np.diff(first_leaves, append=len(leaf_boxes))
+    lanes = np.arange(len(leaf_boxes)) - np.repeat(first_leaves, leaf_counts)
+    blocks[np.repeat(leaf_blocks, leaf_counts), lanes] = leaf_boxes

@@ -1,0 +1,97 @@
+"""Stores an index of several parts as one part, which every reader of the format can search.
+
+The first part keeps its encoding, and all other rows follow in one more cell. A reader that
+knows the `first_` arrays takes the first part from them, and indexes the other rows again.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.cpu.format.centers import CenterCodes
+from refbank.search.cpu.format.part import Part
+from refbank.search.cpu.format.partition import CellModel, Partition
+from refbank.search.cpu.format.segment import Segment, encode_segment
+from refbank.search.cpu.runtime.structs import allocate_aligned
+from refbank.vectors import VectorIds, Vectors
+
+Arrays = dict[str, NDArray[Any]]
+
+_PREFIX = "first_"
+# The first part's array of each name is a prefix of the stored one, with a stored length.
+_SHARED_NAMES = ("vectors", "row_ids", "codes", "boxes", "nibbles", "residuals", "bases")
+_LENGTHS_NAME = _PREFIX + "lengths"
+
+
+def _join_arrays(first: NDArray[Any], second: NDArray[Any]) -> NDArray[Any]:
+    joined = allocate_aligned(first.size + second.size, first.dtype).reshape(-1, *first.shape[1:])
+    joined[: len(first)], joined[len(first) :] = first, second
+    return joined
+
+
+def _append_cell(part: Part, vectors: Vectors, row_ids: VectorIds) -> Part:
+    """Return `part` without its hyperplanes, and with one more cell for the given rows."""
+    partition, (segment,) = part.partition, part.segments
+    added_partition = Partition.encode([CellModel(np.zeros_like(vectors[0]), None, 0, 0)])
+    labels = np.zeros(len(vectors), np.int64)
+    added = encode_segment(added_partition, vectors, row_ids, labels, labels, 1)
+    for field, array in (
+        ("row_start", segment.row_ids),
+        ("leaf_start", segment.leaves),
+        ("group_start", segment.group_leaves),
+        ("code_start", segment.codes),
+        ("box_start", segment.boxes),
+        ("residual_start", segment.residuals),
+    ):
+        added.chunks[field] = len(array)
+    added.leaves["row_start"] += len(segment.row_ids)
+    added.leaves["cell"] = len(partition.cells)
+    arrays = {
+        name: _join_arrays(getattr(segment, name), getattr(added, name))
+        for name in (*segment.get_fields(), "radii")
+    }
+    low, median, high = segment.norm_range
+    joined = Segment(
+        **arrays,
+        id_order=np.argsort(arrays["row_ids"]).astype(np.int32),
+        norm_range=np.array(
+            [min(low, added.norm_range[0]), median, max(high, added.norm_range[2])]
+        ),
+    )
+    centers = _join_arrays(partition.centers, added_partition.centers)
+    partition = replace(
+        partition,
+        cells=_join_arrays(partition.cells, added_partition.cells),
+        centers=centers,
+        center_codes=CenterCodes.encode(centers[:, : partition.dimension]),
+        separators=None,
+    )
+    return Part(partition, (joined,), None)
+
+
+def pack_arrays(part: Part, vectors: Vectors, row_ids: VectorIds) -> Arrays:
+    """Return the arrays of a part with one segment, and of the rows of all other parts."""
+    first = part.get_arrays()
+    if len(row_ids) == 0:
+        return first
+    arrays = _append_cell(part, vectors, row_ids).get_arrays()
+    arrays[_LENGTHS_NAME] = np.array([len(first.pop(name)) for name in _SHARED_NAMES])
+    return arrays | {_PREFIX + name: array for name, array in first.items()}
+
+
+def unpack_arrays(arrays: Mapping[str, NDArray[Any]]) -> tuple[Part, Vectors, VectorIds]:
+    """Return the arguments of `pack_arrays`, as views of `arrays`."""
+    first = dict(arrays)
+    if _LENGTHS_NAME in arrays:
+        names = [name for name in arrays if name.startswith(_PREFIX)]
+        first = {name.removeprefix(_PREFIX): arrays[name] for name in names}
+        for name, length in zip(_SHARED_NAMES, arrays[_LENGTHS_NAME], strict=True):
+            first[name] = arrays[name][:length]
+    others = slice(len(first["row_ids"]), None)
+    vectors, row_ids = np.asarray(arrays["vectors"]), np.asarray(arrays["row_ids"])
+    return Part.from_arrays(first), vectors[others], row_ids[others]

@@ -1,0 +1,212 @@
+"""Splits a search into kernel calls and threads, and implements the verdict mode."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.search.cpu.build.strata import MIN_NORM, compute_norms
+from refbank.search.cpu.format.homes import encode_homes
+from refbank.search.cpu.format.layout import SKETCH_AXES
+from refbank.search.cpu.format.partition import Indices, sort_labels
+from refbank.search.cpu.format.scope import Scope
+from refbank.search.cpu.query.cascade import search_batch
+from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
+from refbank.search.cpu.query.workspace import (
+    BATCH_QUERIES,
+    QUERY,
+    SEARCH,
+    acquire_workspace,
+    release_workspace,
+)
+from refbank.search.cpu.runtime.cancellation import Cancellation
+from refbank.search.cpu.runtime.structs import create_struct
+from refbank.search.cpu.runtime.threads import map_in_threads
+from refbank.vectors import Distances, Vectors
+
+MIN_THREAD_QUERIES = 16
+MAX_INTERLEAVED_CELLS = 8
+MIN_VERDICT_QUERIES = 8
+MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
+HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the clearances.
+# In typical radii. A smaller clearance settles few patches, and a larger one is slow to measure.
+MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.0
+
+_NEW_QUERY = QUERY.allocate(1)
+_NEW_QUERY[["distance", "row_id", "excluded_row_id", "home_column"]] = np.inf, -1, -1, -1
+_NEW_QUERY["smaller_excluded_row_id"] = -1
+
+
+class Search:
+    """One search. Its methods lower `distance` and set `row_id` in the records of `queries`."""
+
+    def __init__(
+        self,
+        scopes: Sequence[Scope],
+        patches: Vectors,
+        thread_count: int,
+        cancellation: Cancellation,
+    ) -> None:
+        cancellation.raise_if_cancelled()
+        self._scopes, self._patches, self._thread_count = scopes, patches, thread_count
+        self._cancellation = cancellation
+        self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
+
+    @cached_property
+    def _norms(self) -> Distances:
+        return compute_norms(self._patches)
+
+    def find_nearest(
+        self,
+        selection: Indices | None = None,
+        *,
+        sufficient_distance: float = 0.0,
+        is_seed_only: bool = False,
+    ) -> None:
+        """Search for the patches in `selection`, or for all.
+
+        A result is only an upper bound if it is below `sufficient_distance` or `is_seed_only`.
+        """
+        if len(self._scopes) == 1 and self._scopes[0].norm_range.high > MIN_NORM:
+            self._search_scope(self._scopes[0], selection, sufficient_distance, is_seed_only)
+            return
+        if selection is None:
+            selection = np.arange(len(self._patches))
+        norms = self._norms[selection]
+        bounds = np.array([scope.norm_range.bound_distances(norms) for scope in self._scopes])
+        # A patch starts in the stratum of its own norm, whose result usually rules out the others.
+        first_scopes = np.maximum(bounds, 0).argmin(axis=0)
+        for is_first in True, False:
+            for number, scope in enumerate(self._scopes):
+                is_due = (first_scopes == number) == is_first
+                is_due &= bounds[number] <= self.queries["distance"][selection]
+                if is_seed_only:
+                    is_due &= self.queries["row_id"][selection] < 0
+                may_tie = is_due & (scope.norm_range.high <= MAX_TIED_NORM_RATIO * norms)
+                due = selection[is_due & ~may_tie]
+                if may_tie.any():
+                    untied = scope.tied_rows.settle_queries(
+                        self._patches, self.queries, selection[may_tie]
+                    )
+                    due = np.append(due, untied)
+                if len(due):
+                    self.queries["home_column"] = -1
+                    self._search_scope(scope, due, sufficient_distance, is_seed_only)
+
+    def _search_scope(
+        self,
+        scope: Scope,
+        selection: Indices | None,
+        sufficient_distance: float = 0.0,
+        is_seed_only: bool = False,
+    ) -> None:
+        if selection is not None and len(selection) == len(self._patches):
+            selection = None  # avoids a copy of the patches
+        scope.query_count += len(self._patches if selection is None else selection)
+        if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
+            prepare_homes(scope)
+        homes = scope.homes
+
+        def run_batch(batch: Indices | slice) -> None:
+            if self._cancellation.is_cancelled:
+                return
+            queries, (sizes, workspace) = (
+                self.queries[batch],
+                acquire_workspace(scope.workspace_sizes),
+            )
+            create_struct(
+                SEARCH,
+                workspace=workspace,
+                part_count=len(scope.partitions),
+                parts=scope.parts,
+                homes=homes,
+                column_count=sum(scope.column_counts),
+                dimension=self._patches.shape[1],
+                patches=self._patches[batch],
+                patch_count=len(queries),
+                queries=queries,
+                sufficient_distance=sufficient_distance,
+                is_seed_only=is_seed_only,
+                cancellation_flags=self._cancellation.flags,
+            ).run_kernel(search_batch)
+            release_workspace(sizes, workspace)
+            if not isinstance(batch, slice):
+                self.queries[batch] = queries
+
+        map_in_threads(run_batch, self._split_batches(scope, selection), self._thread_count)
+        self._cancellation.raise_if_cancelled()
+
+    def _split_batches(self, scope: Scope, selection: Indices | None) -> Sequence[Indices | slice]:
+        """Return batches of patches that are near each other, so that they share leaf reads."""
+        count = len(self._patches if selection is None else selection)
+        batch_count = max(
+            -(-count // BATCH_QUERIES), min(self._thread_count, count // MIN_THREAD_QUERIES)
+        )
+        if batch_count <= 1:
+            return [slice(None)] if selection is None else [selection]
+        if count <= BATCH_QUERIES and scope.cell_count <= MAX_INTERLEAVED_CELLS:
+            # Every thread reads most leaves anyway, and adjacent defective patches cost the most.
+            order = np.arange(count) if selection is None else selection
+            return [order[first::batch_count] for first in range(batch_count)]
+        if scope.cell_count == 1:
+            batches = np.array_split(np.arange(count), batch_count)
+            if selection is None:
+                return [slice(batch[0], batch[-1] + 1) for batch in batches]
+            return [selection[batch] for batch in batches]
+        patches = self._patches if selection is None else self._patches[selection]
+        labels, scores, first_label = np.zeros(count, np.int64), np.full(count, np.inf), 0
+        for partition, column_count in zip(scope.partitions, scope.column_counts, strict=True):
+            cells, cell_scores = partition.center_codes.find_nearest(patches, self._thread_count)
+            is_nearer = cell_scores < scores
+            labels[is_nearer] = first_label + cells[is_nearer]
+            scores[is_nearer] = cell_scores[is_nearer]
+            first_label += column_count
+        order = sort_labels(labels)
+        return np.array_split(order if selection is None else selection[order], batch_count)
+
+    def find_farthest(self, top_count: int) -> None:
+        """Make the `top_count` largest nearest distances exact.
+
+        A patch is dropped as soon as any row is nearer to it than `top_count` exact distances.
+        """
+        self.find_nearest(is_seed_only=True)
+        order = np.argsort(-self.get_distances(), kind="stable")
+        first, others = np.split(order, [max(3 * top_count, MIN_VERDICT_QUERIES)])
+        self.find_nearest(first)
+        threshold = float(np.sort(self.get_distances()[first])[-top_count])
+        others = others[self.get_distances()[others] >= threshold]
+        self.find_nearest(others, sufficient_distance=threshold)
+
+    def get_distances(self) -> Distances:
+        """Return the distances, with infinity for the patches that have no row yet."""
+        return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
+
+
+def prepare_homes(scope: Scope) -> None:
+    """Call `measure_homes` once, if the scope is large enough to gain from it."""
+    if not scope.home_lock.acquire(blocking=False):
+        return
+    if scope.cell_count >= MIN_HOME_CELLS and scope.partitions[0].dimension >= SKETCH_AXES:
+        measure_homes(scope)
+
+
+def measure_homes(scope: Scope) -> None:
+    """Set `scope.homes`, by searching for each center outside its own cell."""
+    dimension = scope.partitions[0].dimension
+    centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
+    radii = np.concatenate([partition.cells["typical_radius"] for partition in scope.partitions])
+    pairs = zip(scope.partitions, scope.column_counts, strict=True)
+    is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
+    columns = np.flatnonzero(np.concatenate(is_cell))
+    search = Search([scope], centers, 1, Cancellation())
+    search.queries["distance"] = MAX_CLEARANCE * np.minimum(radii, np.quantile(radii, 0.9))
+    search.queries["home_column"] = columns
+    search._search_scope(scope, None)
+    clearances = search.queries["distance"]
+    is_home = clearances > MIN_CLEARANCE * radii
+    if is_home.mean() >= 0.5:
+        scope.homes = encode_homes(centers[is_home], columns[is_home], clearances[is_home])

@@ -1,0 +1,237 @@
+"""The last two stages of the cascade: 4-bit residual codes, then the canonical distance."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numba import int64
+
+from refbank.search.cpu.format.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT
+from refbank.search.cpu.format.projection import (
+    ABSOLUTE_MARGIN,
+    RELATIVE_MARGIN,
+    ROUND_UP,
+    TWO,
+    find_largest_magnitude,
+    quantize_values,
+    subtract_center,
+)
+from refbank.search.cpu.query.workspace import get_score_limit, get_slot_stage
+from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
+from refbank.search.cpu.runtime.distances import compute_pointer_distance
+from refbank.search.cpu.runtime.products import multiply_nibbles
+from refbank.search.cpu.runtime.simd import find_first_bit, prefetch_bytes
+from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
+
+# Exceeds every distance between valid rows, and has a finite float32 square.
+MAX_BOUND = 4e18
+# Exceeds the relative error of a squared canonical distance in 4,096 dimensions.
+WIDE_MARGIN = 2.0**-44
+# Exceeds the norm of a row's decoded coordinates in a basis, relative to its cell's radius.
+CODE_NORM_RATIO = 1.125
+PREFETCHED_ROWS = 4
+PREFETCHED_RESIDUALS = 24
+
+
+@compile_inline
+def update_bound(search: StructPointer, query: StructPointer) -> None:
+    """Derive the float32 bound that the filters use from `query.distance`."""
+    if query.row_id >= 0 and query.distance < search.sufficient_distance:
+        query.bound = np.nan
+    else:
+        query.bound = min(query.distance, MAX_BOUND) * ROUND_UP + ABSOLUTE_MARGIN
+
+
+@compile_inline
+def _compute_excess(query: StructPointer, slot: StructPointer) -> float:
+    """Return an upper bound on |q - x|^2 - |q|^2 for a far query q and each row x within reach."""
+    distance = min(query.distance, MAX_BOUND) if query.bound >= 0 else np.nan
+    return float(distance * distance * (1 + WIDE_MARGIN) - slot.squared_norm * (1 - WIDE_MARGIN))
+
+
+@compile_inline
+def update_box_limit(query: StructPointer, slot: StructPointer) -> None:
+    """Derive the slot's `box_limit` from its query's bound. NaN is within reach of no box."""
+    bound = query.bound
+    if slot.box_scale < 1:
+        scale, radius = np.float64(slot.box_scale), np.float64(slot.cell_radius)
+        excess, norm = _compute_excess(query, slot), scale * slot.norm
+        square = scale * excess + norm * norm + radius * radius
+        reaches_ball = excess >= -2 * radius * slot.norm
+        bound = np.float32(min(np.sqrt(square), MAX_BOUND) if reaches_ball else np.nan)
+        bound = bound * ROUND_UP + ABSOLUTE_MARGIN
+    reach = bound + slot.box_error
+    slot.box_limit = reach * reach
+
+
+@compile_inline
+def update_reach(workspace: StructPointer, cell: StructPointer, slot_index: int) -> None:
+    """Derive the slot's score limit from its query's bound, and copy it to the slot's stages."""
+    slot = workspace.slots[slot_index]
+    query = workspace.queries[slot.query]
+    if slot.squared_norm > 0:
+        error = slot.error + 2 * RELATIVE_MARGIN * slot.norm
+        slot.limit = _compute_excess(query, slot) + 2 * error * CODE_NORM_RATIO * slot.cell_radius
+        slot.slope = TWO * (slot.norm + slot.error + slot.cell_radius) * ROUND_UP
+    else:
+        reach = query.bound + slot.error
+        slot.limit, slot.slope = reach * reach - slot.term, TWO * reach
+    for stage in range(cell.stage_count):
+        record = get_slot_stage(workspace, cell, stage, slot_index)
+        record.limit, record.slope = slot.limit, slot.slope
+
+
+@compile_inline
+def _is_within_reach(candidate: StructPointer, slot: StructPointer) -> bool:
+    return bool(candidate.score <= get_score_limit(slot, candidate.error))
+
+
+@compile_function
+def verify_candidates(
+    search: StructPointer, segment: StructPointer, cell: StructPointer, count: int
+) -> None:
+    """Compute the distance of each candidate that is still within reach when its turn comes.
+
+    Each slot's most promising candidate goes first, because it usually eliminates the others.
+    """
+    workspace, dimension = search.workspace, search.dimension
+    candidates, slots = workspace.candidates, workspace.slots
+    for index in range(count):
+        slots[candidates[index].slot].best_candidate = index
+    for index in range(count):
+        slot = slots[candidates[index].slot]
+        if candidates[index].score < candidates[slot.best_candidate].score:
+            slot.best_candidate = index
+    pending = workspace.pending
+    for is_best in (True, False):
+        pending_count = 0
+        for index in range(count):
+            slot = slots[candidates[index].slot]
+            pending[pending_count] = index
+            is_due = (slot.best_candidate == index) == is_best
+            pending_count += is_due & _is_within_reach(candidates[index], slot)
+        for position in range(-PREFETCHED_ROWS, pending_count):
+            if position + PREFETCHED_ROWS < pending_count:
+                row = candidates[pending[position + PREFETCHED_ROWS]].row
+                prefetch_bytes(segment.vectors + row * dimension, 4 * dimension)
+                prefetch_bytes(segment.row_ids + row, 1)
+            if position < 0:
+                continue
+            candidate = candidates[pending[position]]
+            slot = slots[candidate.slot]
+            if not _is_within_reach(candidate, slot):
+                continue
+            workspace.counters.verifications += 1
+            query, patch = workspace.queries[slot.query], search.patches + slot.query * dimension
+            vector = segment.vectors + candidate.row * dimension
+            distance = compute_pointer_distance(patch, vector, dimension)
+            row_id = segment.row_ids[candidate.row]
+            if distance > query.distance or row_id in (
+                query.excluded_row_id,
+                query.smaller_excluded_row_id,
+            ):
+                continue
+            if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
+                query.distance, query.row_id = distance, row_id
+                update_bound(search, query)
+                update_box_limit(query, slot)
+                update_reach(workspace, cell, int64(candidate.slot))
+
+
+@compile_inline
+def append_candidates(
+    workspace: StructPointer,
+    cell: StructPointer,
+    leaf: StructPointer,
+    block: Pointer,
+    slot_index: int,
+    sums: Pointer,
+    mask: int,
+    count: int,
+) -> int:
+    """Append the leaf's rows in `mask` to `count` candidates, and return the new count."""
+    candidates, has_residuals = workspace.candidates, cell.has_residuals
+    row_terms, row_start = cast_pointer(block, np.float32), leaf.row_start
+    while mask:
+        lane = find_first_bit(mask)
+        mask &= mask - 1
+        candidate, row = candidates[count], row_start + lane
+        count += 1
+        candidate.slot, candidate.row = slot_index, row
+        if has_residuals:
+            candidate.score = sums[lane] - row_terms[lane]
+        else:
+            candidate.score, candidate.error = sums[lane], leaf.error
+    return count
+
+
+@compile_function
+def encode_offset(
+    search: StructPointer, partition: StructPointer, cell_index: int, slot_index: int
+) -> None:
+    """Quantize the query's offset from the center. Most slots never have a candidate to need it."""
+    workspace, dimension, width = search.workspace, partition.dimension, partition.width
+    slot, offsets = workspace.slots[slot_index], workspace.projection.offsets
+    center = partition.centers + cell_index * width
+    subtract_center(search.patches + slot.query * dimension, center, dimension, width, offsets)
+    scale = find_largest_magnitude(offsets, width) / np.float32(ROW_CODE_LIMIT)
+    codes = workspace.slot_offsets + slot_index * width
+    code_sum, _, error = quantize_values(offsets, width, scale, codes)
+    slot.nibble_factor, slot.nibble_bias = -2 * scale, -NIBBLE_MIDPOINT * code_sum
+    slot.nibble_error, slot.has_offset_codes = 2 * (error + slot.error) * ROUND_UP, True
+
+
+@compile_inline
+def score_residual(
+    slot: StructPointer, product: Any, squared_norm: Any, scale: Any, residual_norm: Any
+) -> Any:
+    """Return what the 4-bit codes add to the score of one row, or of a vector of rows."""
+    score = squared_norm - slot.nibble_error * residual_norm
+    return score + (product + slot.nibble_bias) * (slot.nibble_factor * scale)
+
+
+@compile_function
+def refine_candidates(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    cell_index: int,
+    count: int,
+) -> None:
+    """Bound the candidates' distances with their residual codes, and verify the survivors."""
+    workspace, chunk = search.workspace, segment.chunks[cell_index]
+    if partition.cells[cell_index].has_residuals:
+        candidates, slots, half_width = workspace.candidates, workspace.slots, partition.width >> 1
+        residuals = segment.residuals[chunk.residual_start - chunk.row_start]
+        nibbles = segment.nibbles + (chunk.residual_start - chunk.row_start) * half_width
+        workspace.counters.refinements += count
+        survivor_count, slot_offsets = int64(0), workspace.slot_offsets
+        for index in range(-PREFETCHED_RESIDUALS, count):
+            if index + PREFETCHED_RESIDUALS < count:
+                row = candidates[index + PREFETCHED_RESIDUALS].row
+                prefetch_bytes(nibbles + row * half_width, 128)
+                prefetch_bytes(residuals[row], 1)
+            if index < 0:
+                continue
+            slot_index, row = candidates[index].slot, candidates[index].row
+            slot, residual = slots[slot_index], residuals[row]
+            if not slot.has_offset_codes:
+                encode_offset(search, partition, cell_index, int64(slot_index))
+            offsets = slot_offsets + slot_index * 2 * half_width
+            product = multiply_nibbles(nibbles + row * half_width, offsets, half_width)
+            score = candidates[index].score + score_residual(
+                slot,
+                np.float32(product),
+                residual.squared_norm,
+                residual.scale,
+                residual.residual_norm,
+            )
+            if score <= get_score_limit(slot, residual.error):
+                survivor = candidates[survivor_count]
+                survivor.slot, survivor.row = slot_index, row
+                survivor.score, survivor.error = score, residual.error
+                survivor_count += 1
+        count = survivor_count
+    if count:
+        verify_candidates(search, segment, partition.cells[cell_index], count)

@@ -1,0 +1,1 @@
+"""Compilation, SIMD operations and threads, on which all kernels rely."""

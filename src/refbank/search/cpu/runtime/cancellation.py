@@ -1,0 +1,65 @@
+"""Stops or pauses running searches from another thread."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numba import types
+from numba.extending import intrinsic
+
+from refbank.errors import UnavailableError
+from refbank.search.cpu.runtime.compiler import compile_inline
+from refbank.search.cpu.runtime.simd import INT32, emit_call, load_atomically
+from refbank.search.cpu.runtime.structs import StructPointer
+
+CANCELLED_FLAG, PAUSED_FLAG = range(2)
+PAUSE_POLL_MICROSECONDS = 500
+
+
+class SearchCancelledError(UnavailableError):
+    """The search was stopped through its `Cancellation`, and has no result."""
+
+
+class Cancellation:
+    """Flags that the kernels poll. Any number of searches can share it, and no method blocks."""
+
+    def __init__(self) -> None:
+        self.flags = np.zeros(2, np.int64)
+
+    @property
+    def is_cancelled(self) -> bool:
+        return bool(self.flags[CANCELLED_FLAG])
+
+    def cancel(self) -> None:
+        """Make the running, paused and later searches with this object raise."""
+        self.flags[CANCELLED_FLAG] = 1
+
+    def pause(self) -> None:
+        """Make the searches sleep on their threads until `resume` or `cancel`."""
+        self.flags[PAUSED_FLAG] = 1
+
+    def resume(self) -> None:
+        self.flags[PAUSED_FLAG] = 0
+
+    def raise_if_cancelled(self) -> None:
+        if self.is_cancelled:
+            raise SearchCancelledError("the search was cancelled before it finished")
+
+
+@intrinsic
+def _sleep_microseconds(typing_context: Any, duration: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return emit_call(builder, "usleep", INT32, *values)
+
+    return types.int32(types.int32), generate_code
+
+
+@compile_inline
+def poll_cancellation(search: StructPointer) -> bool:
+    """Sleep while `search` is paused. Return whether it is cancelled, and may skip any work."""
+    while not load_atomically(search.cancellation_flags + CANCELLED_FLAG):
+        if not load_atomically(search.cancellation_flags + PAUSED_FLAG):
+            return False
+        _sleep_microseconds(PAUSE_POLL_MICROSECONDS)
+    return True

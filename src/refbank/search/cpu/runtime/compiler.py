@@ -1,0 +1,81 @@
+"""Numba decorators and the instruction set that the kernels are compiled for."""
+
+from __future__ import annotations
+
+import hashlib
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from numba import config, njit
+from numba.core.codegen import get_host_cpu_features
+
+from refbank.search.cpu.runtime.kernel_cache import KernelCacheFiles
+
+Kernel = Callable[..., Any]
+
+# NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override the host's CPU.
+_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+
+
+def detect_instruction_set() -> str:
+    """Return the fastest path that Numba's target supports."""
+    enabled = set(_CPU_FEATURES.split(","))
+    if {"+avx512vnni", "+avx512bw"} <= enabled:
+        return "avx512_vnni"
+    return "avx2" if "+avx2" in enabled else "portable"
+
+
+INSTRUCTION_SET = detect_instruction_set()
+_CACHE_KEY = hashlib.sha256(
+    b"".join(path.read_bytes() for path in sorted(Path(__file__).parents[2].rglob("*.py")))
+    + _CPU_FEATURES.encode()
+).hexdigest()[:12]
+# Kernels allocate nothing, so they need no reference counting.
+_OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+
+
+def compile_cached(function: Kernel, **options: Any) -> Kernel:
+    """Compile `function` on its first call from Python. It releases the GIL.
+
+    Numba invalidates its cache only when the function's own file changes. The cache file is
+    named after `__qualname__`, so the suffix makes it depend on this package and on the CPU.
+    """
+    function.__qualname__ += f"_{_CACHE_KEY}"
+    dispatcher = njit(nogil=True, **options)(function)
+    with suppress(RuntimeError):  # No cache directory is writable, so each process compiles.
+        dispatcher.enable_caching()
+        dispatcher._cache._cache_file = KernelCacheFiles(
+            Path(dispatcher.stats.cache_path),
+            function.__qualname__,
+            Path(function.__code__.co_filename),
+        )
+    kernel: Kernel = dispatcher
+    return kernel
+
+
+def compile_entry_point(function: Kernel) -> Kernel:
+    """Compile a `function` that `Struct.run_kernel` calls."""
+    return compile_cached(function, **_OPTIONS)
+
+
+def compile_function(function: Kernel) -> Kernel:
+    """Compile `function` for calls from other kernels only."""
+    kernel: Kernel = njit(no_cpython_wrapper=True, **_OPTIONS)(function)
+    return kernel
+
+
+def compile_in_caller(function: Kernel) -> Kernel:
+    """Compile `function` as part of its only caller.
+
+    Numba generates code for all of a function's callees again, so outer functions are expensive.
+    """
+    kernel: Kernel = njit(inline="always", **_OPTIONS)(function)
+    return kernel
+
+
+def compile_inline(function: Kernel) -> Kernel:
+    """Compile `function` for inlining into other kernels."""
+    kernel: Kernel = njit(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)(function)
+    return kernel

@@ -1,0 +1,197 @@
+"""Exact integer dot products: the only code that differs between instruction sets."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
+from refbank.search.cpu.runtime.simd import (
+    INT8,
+    INT16,
+    INT32,
+    INT64,
+    PREFETCH_UNIT_BYTES,
+    VectorType,
+    emit_broadcast,
+    emit_call,
+    emit_load,
+    emit_prefetch,
+    emit_shuffle,
+)
+
+# AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
+QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
+STEP_BYTES = 16
+_REGISTER_LANES = {"avx512_vnni": 16, "avx2": 8, "portable": 4}[INSTRUCTION_SET]
+# Registers that can hold sums while leaving enough for the operands.
+_SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET == "avx512_vnni" else 8
+_REGISTER = ir.VectorType(INT32, _REGISTER_LANES)
+
+
+def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
+    """Add to each int32 lane the products of the `bits`-wide integers packed in that lane.
+
+    16-bit operands are signed. Of 8-bit operands, `first` is unsigned and `second` is signed.
+    """
+    packed_type = ir.VectorType(ir.IntType(bits), _REGISTER_LANES * 32 // bits)
+    if INSTRUCTION_SET == "avx512_vnni":
+        name = f"llvm.x86.avx512.{'vpdpbusd' if bits == 8 else 'vpdpwssd'}.512"
+        return emit_call(builder, name, _REGISTER, sums, first, second)
+    first, second = builder.bitcast(first, packed_type), builder.bitcast(second, packed_type)
+    word_type = ir.VectorType(INT16, 2 * _REGISTER_LANES)
+    if INSTRUCTION_SET == "avx2":
+        if bits == 8:
+            first = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", word_type, first, second)
+            second = word_type([1] * word_type.count)
+        products = emit_call(builder, "llvm.x86.avx2.pmadd.wd", _REGISTER, first, second)
+        return builder.add(sums, products)
+    word_pairs = [(first, second)]
+    if bits == 8:
+        first, second = builder.bitcast(first, word_type), builder.bitcast(second, word_type)
+        eight = word_type([8] * word_type.count)
+        word_pairs = [
+            (builder.lshr(left, eight), builder.ashr(right, eight))
+            for left, right in (
+                (first, second),
+                (builder.shl(first, eight), builder.shl(second, eight)),
+            )
+        ]
+    wide_type = ir.VectorType(INT32, word_type.count)
+    for pair in word_pairs:
+        products = builder.mul(*(builder.sext(words, wide_type) for words in pair))
+        even, odd = (
+            emit_shuffle(builder, products, products, range(parity, wide_type.count, 2))
+            for parity in (0, 1)
+        )
+        sums = builder.add(sums, builder.add(even, odd))
+    return sums
+
+
+def _emit_concatenation(builder: Any, vectors: list[Any]) -> Any:
+    while len(vectors) > 1:
+        lanes = range(2 * vectors[0].type.count)
+        pairs = zip(vectors[::2], vectors[1::2], strict=True)
+        vectors = [emit_shuffle(builder, first, second, lanes) for first, second in pairs]
+    return vectors[0]
+
+
+@contextmanager
+def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
+    """Emit a loop of at least one iteration, and yield the first byte of its step."""
+    entry, body, end = builder.block, builder.append_basic_block(), builder.append_basic_block()
+    builder.branch(body)
+    builder.position_at_end(body)
+    start = builder.phi(INT64)
+    start.add_incoming(INT64(0), entry)
+    yield start
+    next_start = builder.add(start, INT64(STEP_BYTES))
+    start.add_incoming(next_start, builder.block)
+    builder.cbranch(builder.icmp_signed("<", next_start, byte_count), body, end)
+    builder.position_at_end(end)
+
+
+def _emit_prefetch_step(builder: Any, cursor: Any, byte_count: Any) -> None:
+    """Prefetch `byte_count` bytes at the pointer in `cursor`, and advance it."""
+    start = builder.bitcast(builder.load(cursor), INT8.as_pointer())
+    emit_prefetch(builder, start, byte_count, PREFETCH_UNIT_BYTES)
+    builder.store(builder.bitcast(builder.gep(start, [byte_count]), cursor.type.pointee), cursor)
+
+
+@intrinsic(prefer_literal=True)
+def multiply_tile(
+    typing_context: Any,
+    matrix: Any,
+    lane_count: Any,
+    byte_count: Any,
+    queries: Any,
+    biases: Any,
+    prefetch_start: Any,
+    prefetch_step: Any,
+) -> Any:
+    """Return one int32 vector per query: its bias plus its dot product with each matrix lane.
+
+    `matrix` has shape (byte_count / 4, lane_count, 4 bytes) and holds uint8 or int16 elements;
+    `queries` is a tuple of pointers to int8 or int16 elements; `biases` is a tuple of int32.
+    The positive `byte_count` is rounded up to whole steps of `STEP_BYTES`. Each step prefetches
+    the next `prefetch_step` bytes from `prefetch_start`, a multiple of `PREFETCH_UNIT_BYTES`.
+    """
+    lanes, bits = lane_count.literal_value, matrix.dtype.bitwidth
+    register_count = lanes // _REGISTER_LANES
+    result_type = types.UniTuple(VectorType(types.int32, lanes), len(queries))
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        def emit_address(pointer: Any, index: Any, stride: int, offset: int) -> Any:
+            distance = builder.add(builder.mul(index, INT64(stride)), INT64(offset))
+            return builder.gep(builder.bitcast(pointer, INT8.as_pointer()), [distance])
+
+        prefetch_cursor = cgutils.alloca_once_value(builder, values[5])
+        query_pointers = cgutils.unpack_tuple(builder, values[3])
+        sums = [
+            [
+                cgutils.alloca_once_value(builder, emit_broadcast(builder, bias, _REGISTER_LANES))
+                for _ in range(register_count)
+            ]
+            for bias in cgutils.unpack_tuple(builder, values[4])
+        ]
+        # Each pass over the matrix computes as many sums as fit in registers.
+        pass_width = min(register_count, max(1, _SUM_REGISTER_COUNT // len(queries)))
+        for first in range(0, register_count, pass_width):
+            with _emit_steps(builder, values[2]) as start:
+                if first == 0 and prefetch_start != types.none:
+                    _emit_prefetch_step(builder, prefetch_cursor, values[6])
+                for word_start in range(0, STEP_BYTES, 4):
+                    columns = {}
+                    for column in range(first, first + pass_width):
+                        offset = word_start * lanes + 4 * _REGISTER_LANES * column
+                        address = emit_address(values[0], start, lanes, offset)
+                        columns[column] = emit_load(builder, address, _REGISTER)
+                    for pointer, query_sums in zip(query_pointers, sums, strict=True):
+                        word = emit_load(
+                            builder, emit_address(pointer, start, 1, word_start), INT32
+                        )
+                        words = emit_broadcast(builder, word, _REGISTER_LANES)
+                        for column, elements in columns.items():
+                            total = builder.load(query_sums[column])
+                            total = _emit_multiply_add(builder, total, elements, words, bits)
+                            builder.store(total, query_sums[column])
+        vectors = [_emit_concatenation(builder, list(map(builder.load, row))) for row in sums]
+        return context.make_tuple(builder, result_type, vectors)
+
+    bias_type = types.UniTuple(types.int32, len(queries))
+    arguments = matrix, lane_count, types.int64, queries, bias_type, prefetch_start, types.int64
+    return result_type(*arguments), generate_code
+
+
+@intrinsic
+def multiply_nibbles(typing_context: Any, nibbles: Any, query: Any, half_width: Any) -> Any:
+    """Return the dot product of unsigned 4-bit codes with the int8 codes at `query`.
+
+    Byte i of `nibbles` holds element i in its low bits and element `half_width + i` in its high
+    bits. `half_width` is a multiple of 64.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        low_bits, four = (_REGISTER([value] * _REGISTER_LANES) for value in (0x0F0F0F0F, 4))
+        sums = [cgutils.alloca_once_value(builder, _REGISTER(None)) for _ in range(2)]
+        halves = values[1], builder.gep(values[1], [values[2]])
+        loop = cgutils.for_range_slice(builder, INT64(0), values[2], INT64(4 * _REGISTER_LANES))
+        with loop as (offset, _):
+            packed = emit_load(builder, builder.gep(values[0], [offset]), _REGISTER)
+            shifted = packed, builder.lshr(packed, four)
+            for total, half, bits in zip(sums, halves, shifted, strict=True):
+                codes = emit_load(builder, builder.gep(half, [offset]), _REGISTER)
+                elements = builder.and_(bits, low_bits)
+                builder.store(
+                    _emit_multiply_add(builder, builder.load(total), elements, codes, 8), total
+                )
+        name = f"llvm.vector.reduce.add.v{_REGISTER_LANES}i32"
+        return emit_call(builder, name, INT32, builder.add(*map(builder.load, sums)))
+
+    return types.int32(nibbles, query, types.int64), generate_code

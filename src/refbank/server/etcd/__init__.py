@@ -1,0 +1,1 @@
+"""Supervises this node's etcd member. See docs/recovery.md."""

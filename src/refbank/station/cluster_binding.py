@@ -1,0 +1,76 @@
+"""The cluster that a state directory belongs to."""
+
+from __future__ import annotations
+
+import dataclasses
+import logging
+import threading
+from pathlib import Path
+
+from refbank.errors import ForeignClusterError
+from refbank.protocol.identity import (
+    ClusterIdentity,
+    classify_cluster,
+    describe_foreign_cluster,
+    format_cluster,
+)
+from refbank.station.floor import VersionFloor
+from refbank.station.remote_bank import RemoteBank
+from refbank.station.state_files import read_state_file, write_state_file
+
+logger = logging.getLogger(__name__)
+
+
+class ClusterBinding:
+    """Thread-safe. It follows restores, and refuses any other cluster."""
+
+    def __init__(
+        self,
+        directory: Path,
+        bank: RemoteBank,
+        floor: VersionFloor,
+        fallback: ClusterIdentity | None,
+    ) -> None:
+        """`fallback` stands in for a missing or corrupt file."""
+        self._path, self._bank, self._floor = directory / "cluster", bank, floor
+        self._lock = threading.Lock()
+        self.identity = read_state_file(self._path, ClusterIdentity) or fallback
+        self.is_refused = False  # the last check found a foreign cluster
+
+    def store_identity(self, identity: ClusterIdentity) -> None:
+        logger.info("the station belongs to cluster_id=%s", identity.cluster_id)
+        write_state_file(self._path, identity)
+        self.identity = identity
+
+    def _refuse_cluster(self, observed: ClusterIdentity | None, description: str) -> None:
+        self.is_refused = True
+        message = (
+            f"state_directory={self._path.parent} belongs to another cluster: the client reaches "
+            f"{description}; correct the client's endpoints, or restore a backup into that cluster"
+        )
+        if observed is not None:
+            message += f", or pass adopt_cluster_id={observed.cluster_id!r} to Station"
+        raise ForeignClusterError(message)
+
+    def check_identity(self, observed: ClusterIdentity | None) -> None:
+        """Adopt the cluster that has just answered, or raise ForeignClusterError."""
+        if observed != self.identity:
+            with self._lock:
+                if self.identity and classify_cluster(self.identity, observed) == "foreign":
+                    self._refuse_cluster(
+                        observed, describe_foreign_cluster(self.identity, observed)
+                    )
+                if observed is not None:
+                    self.store_identity(observed)
+        self.is_refused = False
+
+    def check_cluster(self, timeout_seconds: float) -> None:
+        """Ask a node for its identity, and check it."""
+        bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
+        observed = bank.client.fetch_cluster_identity(timeout_seconds=timeout_seconds)
+        # State of release 0.2.0 has no identity, but only a rebuilt cluster is below its floor.
+        is_unrelated = self.identity is None and observed is not None and not observed.ancestors
+        if is_unrelated and self._floor.is_above_head(bank):
+            description = f"{format_cluster(observed)}, which lacks versions that the station saw"
+            self._refuse_cluster(observed, description)
+        self.check_identity(observed)

@@ -1,0 +1,61 @@
+"""What a Station returns: verdicts and its state."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.station.calibration import Calibration
+from refbank.vectors import VectorIds
+
+
+@dataclass(frozen=True, kw_only=True)
+class Verdict:
+    """The judgment of one part. Fields that are unknown for "not_inspected" are None."""
+
+    outcome: Literal["pass", "fail", "not_inspected"]
+    reason: str | None = None  # why the part was not inspected
+    score: float | None = None  # the largest of `distances`
+    threshold: float | None = None
+    version: int | None = None  # that all of `distances` come from
+    # Below `version` while a recalibration runs; `threshold` is then a lower bound on its result.
+    calibration_version: int | None = None
+    distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
+    vector_ids: VectorIds | None = None
+    # `threshold` is capped, so normal parts may fail too often until `calibrate_threshold`.
+    needs_recalibration: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class HeldUpload:
+    """A summary that screening found suspicious, and that awaits an administrator's review."""
+
+    contribution_id: str
+    batch_ids: list[int]
+    reason: str | None
+    is_stored: bool  # False while the cluster's quota of held uploads is full
+
+
+@dataclass(frozen=True, kw_only=True)
+class StationState:
+    """What a station holds locally."""
+
+    patch_count: int
+    waiting_patch_count: int  # not yet summarized, or held back by the upload budget
+    discarded_patch_count: int  # evicted by the disk budget while they were waiting
+    unsent_contribution_count: int
+    used_disk_bytes: int
+    quarantined_batch_ids: list[int]
+    held_uploads: list[HeldUpload]
+    rejected_contribution_ids: list[str]
+    # Acknowledged or held, and not retracted, although they hold quarantined patches.
+    suspect_contribution_ids: list[str]
+    floor_version: int | None
+    calibration: Calibration | None
+    needs_recalibration: bool
+    has_shared_id: bool  # another PC uses this station ID
+    cluster_id: str | None  # of the cluster that the state directory belongs to
+    last_sync_error: str | None

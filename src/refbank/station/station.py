@@ -1,0 +1,395 @@
+"""The Station: contributes approved patches to a shared bank, and judges live parts on it."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.client.sync_client import Client
+from refbank.errors import (
+    ConflictError,
+    ForeignClusterError,
+    InvalidInputError,
+    RefbankError,
+    UnavailableError,
+)
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.ledger import Receipt, compute_contribution_id
+from refbank.protocol.limits import validate_name
+from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.station.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.floor import VersionFloor
+from refbank.station.foreign import is_id_shared
+from refbank.station.outbox import Outbox, OutboxEntry
+from refbank.station.part_shapes import check_grid_width, convert_to_part
+from refbank.station.reference_set import ReferenceSet
+from refbank.station.remote_bank import RemoteBank
+from refbank.station.reports import ReportSender
+from refbank.station.results import HeldUpload, StationState, Verdict
+from refbank.station.state_directory import open_state_directory
+from refbank.station.synchronizer import Synchronizer, SyncLimits
+from refbank.vectors import reshape_to_rows
+
+DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
+DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
+DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
+DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
+INSPECTION_TIMEOUT_SECONDS = 10.0
+_REPORT_TIMEOUT_SECONDS = 2.0
+_OPEN_TIMEOUT_SECONDS = 2.0
+_RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
+_BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
+
+logger = logging.getLogger(__name__)
+
+
+class Station:
+    """Thread-safe. `inspect_part` shares no lock with a sync or a calibration."""
+
+    def __init__(
+        self,
+        client: Client,
+        part_type: str,
+        *,
+        station_id: str,
+        state_directory: Path | str,
+        extractor_id: str | None = None,
+        disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
+        upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
+        retention_seconds: float = DEFAULT_RETENTION_SECONDS,
+        min_patch_count: int | None = None,
+        max_threshold_increase: float = DEFAULT_MAX_THRESHOLD_INCREASE,
+        adopt_cluster_id: str | None = None,
+        clock: Callable[[], float] = time.time,
+    ) -> None:
+        """Open or create the state, also while the cluster is unreachable.
+
+        `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
+        A part with fewer than `min_patch_count` patches never passes; the default is the patch
+        count of the smallest calibration part.
+        A recalibration in the background raises the threshold by at most `max_threshold_increase`,
+        as a share of its lowest value since `calibrate_threshold`.
+        `adopt_cluster_id` moves the state to that cluster although it was not restored from the
+        state's own. The version floor and the calibration are then deleted.
+        `clock` returns Unix seconds; a simulation passes its own.
+        """
+        self.part_type = validate_name(part_type, "part_type")
+        self.station_id = validate_name(station_id, "station_id")
+        for name, value in {
+            "disk_budget_bytes": disk_budget_bytes,
+            "upload_vectors_per_hour": upload_vectors_per_hour,
+            "retention_seconds": retention_seconds,
+            "min_patch_count": min_patch_count,
+        }.items():
+            if value is not None and not 1 <= value < float("inf"):
+                raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
+        if not 0 <= max_threshold_increase <= 1:
+            raise InvalidInputError(
+                f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
+                "such as 0.05 for 5%"
+            )
+        limits = SyncLimits(
+            upload_vectors_per_hour=upload_vectors_per_hour,
+            retention_seconds=retention_seconds,
+            max_retained_bytes=int(_RETAINED_DISK_SHARE * disk_budget_bytes),
+        )
+        self._bank = RemoteBank(client, part_type, extractor_id, DEFAULT_TIMEOUT_SECONDS)
+        self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
+        self._min_patch_count = min_patch_count
+        directory = Path(state_directory).absolute()
+        with contextlib.ExitStack() as stack:
+            self._database = stack.enter_context(
+                open_state_directory(directory, part_type, station_id, extractor_id)
+            )
+            self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
+            properties = self._database.read_properties()
+            self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
+            self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
+            self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
+            self._synchronizer = Synchronizer(
+                self._database, self._reference_set, self._binding, limits, clock
+            )
+            self._connect_to_cluster(directory, adopt_cluster_id)
+            self._reports = ReportSender(self._send_report)
+            self._calibrator = Calibrator(
+                directory, self._bank, max_threshold_increase, self._reports.request_report
+            )
+            stack.callback(self._calibrator.close)
+            self._reports.start()
+            stack.callback(self._reports.close)
+            self._resources = stack.pop_all()
+
+    def _check_or_adopt_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
+        try:
+            self._binding.check_cluster(_OPEN_TIMEOUT_SECONDS)
+        except ForeignClusterError:
+            observed = self._bank.client.get_cluster_identity()
+            if observed is None or observed.cluster_id != adopt_cluster_id:
+                raise
+            # Version numbers start again. Storing the identity also syncs both deletions.
+            (directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
+            self._floor.delete_floor()
+            self._binding.store_identity(observed)
+
+    def _connect_to_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
+        """A foreign cluster is no error here, since its restore may still be in progress."""
+        try:
+            self._check_or_adopt_cluster(directory, adopt_cluster_id)
+            self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
+            # The disk may be an old one, whose floor is below versions that the station has seen.
+            self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
+        except ForeignClusterError as error:
+            logger.error("%s", error)
+            self._synchronizer.last_error = error
+            return
+        except UnavailableError as error:
+            logger.info("the station opens without the cluster's head: %s", error)
+        self._raise_client_floor()
+        self._bank.client.prepare_scoring(self.part_type)
+
+    def _raise_client_floor(self) -> None:
+        if not self._has_client_floor and self._floor.value and self._floor.value[0] > 0:
+            self._bank.client.raise_floor(self.part_type, *self._floor.value)
+        self._has_client_floor = True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Wait for a running sync, then release the state directory. The client stays open."""
+        self._is_closed = True
+        with self._sync_lock:
+            self._resources.close()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise InvalidInputError("this Station is closed")
+
+    def _get_bank(self, timeout_seconds: float) -> RemoteBank:
+        return dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
+
+    def _fetch_dimension(self, timeout_seconds: float) -> int:
+        part_type = self._bank.client.get_part_type(self.part_type, timeout_seconds=timeout_seconds)
+        with self._database.update_properties() as properties:
+            if properties.dimension not in (None, part_type.dimension):
+                raise ConflictError(
+                    f"state_directory holds patches of dimension {properties.dimension}, but "
+                    f"part_type={self.part_type!r} has dimension {part_type.dimension}"
+                )
+            properties.dimension = part_type.dimension
+        return part_type.dimension
+
+    def add_approved_patches(self, patches: ArrayLike) -> int:
+        """Store one approval batch durably, and return its batch ID. Needs no cluster."""
+        self._check_open()
+        with self._database.open_transaction():
+            with self._database.update_properties() as properties:
+                rows = reshape_to_rows(patches, properties.dimension, name="patches")
+                properties.dimension = rows.shape[1]
+            if len(rows) == 0:
+                raise InvalidInputError("patches is empty; expected at least one row")
+            return self._reference_set.add_batch(rows)
+
+    def sync_contributions(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> list[Receipt]:
+        """Recheck, summarize and send. Return the receipts that are new to this station.
+
+        If the cluster is unavailable for `timeout_seconds`, the summary stays in the outbox for
+        the next sync, and `get_state().last_sync_error` gives the cause. An upload that is held
+        for review is listed in `get_state().held_uploads`. Other errors are raised.
+        """
+        with self._sync_lock:
+            self._check_open()
+            receipts = self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
+            properties = self._database.read_properties()
+            if self._synchronizer.last_error is None:
+                # An idle line should not restart with a threshold from many versions ago.
+                self._calibrator.request_version(properties.checked_version)
+                self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
+                if self._has_foreign_uploads:
+                    logger.error("another PC contributes as station_id=%r", self.station_id)
+                self._reports.request_report()
+            return receipts
+
+    def calibrate_threshold(
+        self,
+        normal_parts: Iterable[ArrayLike],
+        false_reject_rate: float = 0.01,
+        *,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Calibration:
+        """Set the threshold from normal parts that were never approved into the bank.
+
+        Each item of `normal_parts` holds the patches of one part. At least
+        1 / `false_reject_rate` - 1 parts are needed. The station keeps them, and recalibrates in
+        the background on each new version. `timeout_seconds` applies to each request.
+        """
+        self._check_open()
+        self._binding.check_cluster(timeout_seconds)
+        dimension = self._fetch_dimension(timeout_seconds)
+        return self._calibrator.calibrate_threshold(
+            normal_parts, dimension, self._min_patch_count, false_reject_rate, timeout_seconds
+        )
+
+    def _get_bank_until(self, deadline: float) -> RemoteBank:
+        return self._get_bank(round(max(deadline - time.monotonic(), 0.0), 3))
+
+    def _judge_part(self, patches: NDArray[Any], top_count: int | None, deadline: float) -> Verdict:
+        result = self._get_bank_until(deadline).score_live_patches(patches, top_count=top_count)
+        self._binding.check_identity(self._bank.client.get_cluster_identity())
+        score = float(np.nanmax(result.distances))
+        verdict = Verdict(
+            outcome="not_inspected",
+            reason="the station has no calibration; call calibrate_threshold",
+            score=score,
+            version=result.version,
+            distances=result.distances,
+            vector_ids=result.vector_ids,
+        )
+        if (threshold := self._calibrator.threshold) is not None:
+            self._calibrator.request_version(result.version)
+            was_capped = threshold.needs_recalibration
+            value = threshold.compute_value(self._get_bank_until(deadline), result.version)
+            if threshold.needs_recalibration != was_capped:
+                self._reports.request_report()
+            verdict = dataclasses.replace(
+                verdict,
+                outcome="pass" if score <= value else "fail",
+                reason=None,
+                threshold=value,
+                calibration_version=threshold.calibration.version,
+                needs_recalibration=threshold.needs_recalibration,
+            )
+            # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
+            min_patch_count = self._min_patch_count or threshold.min_patch_count
+            check_grid_width(patches.shape, min_patch_count, "patches")
+            if verdict.outcome == "pass" and len(result.distances) < min_patch_count:
+                reason = (
+                    f"the part is incomplete: patches has {len(result.distances)} rows; expected "
+                    f"at least min_patch_count={min_patch_count}"
+                    + _BATCH_HINT
+                    * (min_patch_count % len(result.distances) == 0)
+                )
+                verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        if self._floor.advance_version(result.version, result.digest):
+            return verdict
+        # A concurrent call has just returned a newer version.
+        return self._judge_part(patches, top_count, deadline)
+
+    def _judge_on_own_cluster(
+        self, part: NDArray[Any], top_count: int | None, timeout_seconds: float
+    ) -> Verdict:
+        deadline = time.monotonic() + timeout_seconds
+        if self._binding.is_refused:  # A cluster is foreign only until its restore is complete.
+            self._binding.check_cluster(timeout_seconds)
+        self._raise_client_floor()
+        try:
+            if self._floor.value is None:
+                self._binding.check_cluster(timeout_seconds)
+                self._floor.advance_to_head(self._get_bank_until(deadline))
+            return self._judge_part(part, top_count, deadline)
+        except RefbankError:
+            # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
+            if self._binding.identity and (observed := self._bank.client.get_cluster_identity()):
+                self._binding.check_identity(observed)
+            raise
+
+    def inspect_part(
+        self,
+        patches: ArrayLike,
+        *,
+        top_count: int | None = None,
+        timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
+    ) -> Verdict:
+        """Judge one part. It never raises: any failure gives "not_inspected" and the reason.
+
+        With `top_count`, only that many of the largest distances are computed and the others
+        are NaN. The score and the outcome are the same.
+        """
+        try:
+            self._check_open()
+            part = convert_to_part(patches, "patches")
+            return self._judge_on_own_cluster(part, top_count, timeout_seconds)
+        except Exception as error:  # The line needs an outcome for every part.
+            if not isinstance(error, RefbankError):
+                logger.exception("the inspection failed")
+            return Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+
+    def _needs_recalibration(self) -> bool:
+        threshold = self._calibrator.threshold
+        return threshold is not None and threshold.needs_recalibration
+
+    def _send_report(self, session_id: str) -> ReceivedReport:
+        client, floor = self._bank.client, self._floor.value
+        if client.get_cluster_identity() != self._binding.identity:
+            self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
+        report = StationReport(
+            session_id=session_id,
+            version=None if floor is None else floor[0],
+            needs_recalibration=self._needs_recalibration(),
+            has_shared_id=self._has_foreign_uploads,
+        )
+        return client.send_station_report(
+            self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
+        )
+
+    def _compute_contribution_id(self, entry: OutboxEntry) -> str:
+        return compute_contribution_id(self.part_type, self.station_id, entry.digest)
+
+    def get_state(self) -> StationState:
+        self._check_open()
+        with self._database.open_transaction():
+            patch_count, waiting_count = self._reference_set.count_patches()
+            entries = Outbox(self._database).list_entries()
+            quarantined_ids = self._reference_set.list_quarantined_batch_ids()
+            floor, error = self._floor.value, self._synchronizer.last_error
+            threshold, cluster = self._calibrator.threshold, self._binding.identity
+            return StationState(
+                patch_count=patch_count,
+                waiting_patch_count=waiting_count,
+                discarded_patch_count=self._database.read_properties().discarded_patch_count,
+                unsent_contribution_count=sum(
+                    e.is_unsent() and not e.awaits_review() for e in entries
+                ),
+                used_disk_bytes=self._database.count_used_bytes(),
+                quarantined_batch_ids=quarantined_ids,
+                held_uploads=[
+                    HeldUpload(
+                        contribution_id=self._compute_contribution_id(entry),
+                        batch_ids=entry.batch_ids,
+                        reason=entry.review_reason,
+                        is_stored=entry.review_state == "held",
+                    )
+                    for entry in filter(OutboxEntry.awaits_review, entries)
+                ],
+                rejected_contribution_ids=[
+                    self._compute_contribution_id(entry)
+                    for entry in entries
+                    if entry.review_state == "rejected"
+                ],
+                suspect_contribution_ids=[
+                    self._compute_contribution_id(entry)
+                    for entry in entries
+                    if entry.is_suspect(quarantined_ids)
+                ],
+                floor_version=None if floor is None else floor[0],
+                calibration=None if threshold is None else threshold.calibration,
+                needs_recalibration=self._needs_recalibration(),
+                has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
+                cluster_id=None if cluster is None else cluster.cluster_id,
+                last_sync_error=None if error is None else str(error),
+            )

@@ -1,0 +1,46 @@
+"""What a subscriber needs from the cluster: the committed head, and blobs by digest."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Protocol
+
+from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.messages import PartType
+
+
+@dataclass(frozen=True, kw_only=True)
+class HeadNotice:
+    """The newest committed version that the answering node knows."""
+
+    part_type: PartType
+    version: int  # 0 before the first version
+    digest: str  # of the manifest; empty before the first version
+    cluster: ClusterIdentity | None
+    # Time since a quorum last confirmed this head to that node; None if it does not know.
+    age_seconds: float | None
+
+
+class BlobSource(Protocol):
+    """Fills one BlobStore, which is given at construction."""
+
+    async def fetch_blobs(self, digests: Iterable[str]) -> None:
+        """Store each absent blob durably, after checking its content against its digest.
+
+        Raises UnavailableError if no holder delivers one, and OSError if the disk fails. A call
+        that fails or is cancelled keeps its progress for the next one.
+        """
+
+
+class VersionSource(BlobSource, Protocol):
+    """The source of one part type for a subscriber outside the cluster."""
+
+    async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
+        """Return the head once it is above `known_version`, or else after about `wait_seconds`.
+
+        With None, return at once. A lagging node can answer with a head below `known_version`.
+        Makes one attempt on each node, and then raises UnavailableError, also if no node offers
+        replicas. Raises AuthenticationError if the credential is revoked or may not replicate the
+        part type, and NotFoundError if the part type does not exist.
+        """

@@ -1,0 +1,79 @@
+"""One call scores on one version, which is never below one that its client has returned."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import numpy as np
+import pytest
+
+from refbank.client.calls.ledger import LedgerCalls
+from refbank.errors import UnavailableError
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.scoring.remote import scorer as scorer_module
+from refbank.scoring.remote.scorer import Scorer
+
+
+@pytest.fixture
+def scorer(monkeypatch):
+    monkeypatch.setattr(scorer_module, "_REQUEST_PATCH_COUNT", 1)
+    return Scorer(Mock(), "p", None)
+
+
+def set_answers(scorer, *answers):
+    """Each answer is a (version, digest), or a function that returns one. Return the queries."""
+    queries = []
+
+    async def answer_query(patches, query, *_):
+        answer = answers[len(queries)]
+        queries.append(query)
+        return ScoreResult(*(answer() if callable(answer) else answer), np.ones(1), np.ones(1))
+
+    scorer._score_once = answer_query
+    return queries
+
+
+async def score_batches(scorer, batch_count=1, version=None):
+    patches = np.zeros((batch_count, 4), np.float32)
+    return (await scorer.score_patches(patches, ScoreQuery(version=version), 60.0, None)).version
+
+
+async def test_request_carries_the_highest_version_so_far(scorer):
+    queries = set_answers(scorer, (5, "five"), (2, "two"), (5, "five"))
+    assert [await score_batches(scorer, version=v) for v in (None, 2, None)] == [5, 2, 5]
+    assert queries[2] == ScoreQuery(min_version=5, digest="five")
+
+
+async def test_call_is_repeated_if_a_concurrent_one_has_returned_a_newer_version(scorer):
+    def answer_late():
+        scorer.raise_floor(6, "six")
+        return 5, "five"
+
+    set_answers(scorer, answer_late, (6, "six"))
+    assert await score_batches(scorer) == 6
+
+
+async def test_later_batches_name_the_version_of_the_first(scorer):
+    queries = set_answers(scorer, (5, "five"), (5, "five"))
+    await score_batches(scorer, 2)
+    assert queries == [ScoreQuery(), ScoreQuery(version=5, digest="five")]
+
+
+async def test_batches_with_different_digests_are_refused(scorer):
+    set_answers(scorer, (5, "five"), (5, "fork"))
+    with pytest.raises(UnavailableError, match="conflicting digests"):
+        await score_batches(scorer, 2)
+
+
+async def test_other_digest_for_the_version_of_the_floor_is_refused(scorer):
+    set_answers(scorer, (5, "five"), (5, "fork"))
+    await score_batches(scorer)
+    with pytest.raises(UnavailableError, match="conflicting digests"):
+        await score_batches(scorer)
+
+
+async def test_waiting_for_a_publication_raises_the_floor():
+    calls = LedgerCalls(Mock(), None)
+    calls._request_ledger = AsyncMock(return_value=SimpleNamespace(get_event_version=lambda _: 7))
+    calls.get_manifest = AsyncMock(return_value=SimpleNamespace(digest="seven"))
+    await calls.wait_until_published(SimpleNamespace(part_type="p", contribution_id="c"))
+    assert await calls.get_floor("p") == (7, "seven")

@@ -1,0 +1,166 @@
+"""A storage group in one process: real archives, ingest and commits, without network or kernels."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+
+from refbank.banks.store import PartTypeStore
+from refbank.errors import UnavailableError
+from refbank.protocol.ledger import ContributionQuery, LedgerChunk, LedgerEntry, Retraction
+from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
+from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import NodeState
+from refbank.server.ledger.archive import Archive
+from refbank.server.ledger.ingest import Ingest
+from refbank.server.ledger.receipt_signatures import ReceiptSigner
+from refbank.server.merging.leases import Lease
+from refbank.server.merging.publication import MergeServices, Publication
+from refbank.storage.sqlite_store import SqliteStore
+
+PART_TYPE = PartType(
+    name="p",
+    dimension=16,
+    capacity=1000,
+    extractor_id=None,
+    epsilon=0.01,
+    shard_count=1,
+    group="main",
+)
+
+
+def write_draft(store, base, version, contributions, retractions):
+    """Return a manifest with a real ledger chunk, and placeholders for the other blobs."""
+    is_later_round = base is not None and base.version == version
+    entries = list(store.read_ledger_chunk(base).entries) if is_later_round else []
+    vector_count = base.vector_count if base else 0
+    for contribution in contributions:
+        entries.append(LedgerEntry(contribution=contribution, first_vector_id=vector_count))
+        vector_count += contribution.receipt.row_count
+    chunk = LedgerChunk(format_version=1, entries=tuple(entries), retractions=tuple(retractions))
+    router, row_changes, shard = (store.blobs.write([b"%d/%d" % (version, i)]) for i in range(3))
+    required_names = [field.name for field in msgspec.structs.fields(Manifest) if field.required]
+    fields = dict.fromkeys(required_names, 1) | {
+        "part_type": "p",
+        "version": version,
+        "previous_digest": base and (base.previous_digest if is_later_round else base.digest),
+        "row_count": vector_count,
+        "vector_count": vector_count,
+        "rows_digest": "",
+        "level_radii": (),
+        "ledger": store.blobs.write([msgspec.json.encode(chunk)]),
+        "row_changes": row_changes,
+        "router": router,
+        "shards": (ShardLayout(base=shard, row_count=vector_count, base_row_count=vector_count),),
+        "checkpoint": (),
+    }
+    return store.read_manifest(store.blobs.write([encode_manifest(Manifest(**fields))]))
+
+
+class GroupNode:
+    """Also stands in for its own `Peers`. It gets no heartbeats and no announcements."""
+
+    def __init__(self, directory, member, members, nodes, store, create_rows):
+        self.member, self._nodes, self._create_rows = member, nodes, create_rows
+        self.is_up = self.is_admitted = True
+        self.catalog = Catalog(directory / "catalog", members)
+        self.coordinator = Coordinator(self.catalog, self, store, store_has_quorum=False)
+        self.archive = Archive("p", PartTypeStore(directory), self.coordinator, None)
+        self.blobs = self.archive.store.blobs
+        self._backlog = SimpleNamespace(
+            admit_upload=AsyncMock(),
+            estimate_seconds=lambda _, tail: [0.0] * len(tail.contributions),
+            pending={},
+        )
+        self.ingest = Ingest(self.archive, self.coordinator, self._backlog, ReceiptSigner("secret"))
+        self.after_merge = AsyncMock()
+
+    def get_state(self, member):
+        return None
+
+    def list_admitted(self, members):
+        return [member for member in members if self._nodes[int(member.node_id)].is_admitted]
+
+    async def call_peer(self, member, method, path, message=None, timeout_seconds=None):
+        peer = self._nodes[int(member.node_id)]
+        if path == "/internal/state":
+            fields = {f.name: f.type() for f in msgspec.structs.fields(NodeState) if f.required}
+            return msgspec.json.encode(fields | {"admitted": peer.is_admitted})
+        if not peer.is_up:
+            raise UnavailableError(f"node {member.node_id} accepts no blobs")
+        return await peer.archive.store_blobs(message)
+
+    def reset_disk_after_next_write(self):
+        async def store_and_lose_blobs(request):
+            del self.archive.store_blobs
+            await self.archive.store_blobs(request)
+            for digest in self.blobs.list_digests():
+                self.blobs.delete(digest)
+            await self.coordinator.transact(puts={keys.DISK_RESETS + self.member.node_id: b""})
+
+        self.archive.store_blobs = store_and_lose_blobs
+
+    async def submit_rows(self, seed, sequence=None):
+        query = ContributionQuery(station_id="s", sequence=sequence or seed, skip_review=True)
+        return await self.ingest.submit_contribution(query, self._create_rows(5, seed))
+
+    def write_rows(self, seed):
+        """Return the digest of the blob that `submit_rows(seed)` stores."""
+        return self.archive.store.write_contribution(self._create_rows(5, seed))
+
+    async def retract_contribution(self, receipt):
+        retraction = Retraction(
+            contribution_id=receipt.contribution_id, retracted_by="a", reason="r", retracted_at=0.0
+        )
+        return await self.ingest.retract_contribution(retraction)
+
+    async def read_record(self, key):
+        return (await self.coordinator.store.transact(reads=[key])).records.get(key)
+
+    async def take_lease(self):
+        lease = Lease(self.coordinator, "p")
+        assert await lease.acquire(await self.read_record(keys.LEASES + "p"))
+        return lease
+
+    async def publish_version(self):
+        """Merge and commit the tail; return the head's manifest."""
+
+        async def build_draft(name, function, directory, part_type, *arguments, **options):
+            draft = write_draft(self.archive.store, *arguments[:4])
+            await self.after_merge()
+            return draft
+
+        services = MergeServices(
+            coordinator=self.coordinator,
+            placement=SimpleNamespace(stage_version=AsyncMock(), get_replicas=lambda _: {}),
+            workers=SimpleNamespace(run_function=build_draft),
+            tree_runner=AsyncMock(),
+            space=AsyncMock(),
+            thread_count=1,
+        )
+        lease = await self.take_lease()
+        await Publication(services, self.archive, lease, self._backlog).publish_version()
+        return await self.archive.find_manifest(None)
+
+
+@pytest.fixture
+def nodes(tmp_path, create_rows):
+    """Three nodes. The last accepts no blobs, so a majority is exactly the first two."""
+    members = [Member(node_id=str(index), url=f"http://{index}") for index in range(3)]
+    store, nodes = SqliteStore(tmp_path / "metadata.sqlite"), []
+    puts = {keys.PART_TYPES + "p": msgspec.json.encode(PART_TYPE)}
+    records = asyncio.run(store.transact(puts=puts, reads=[keys.CATALOG])).records
+    for member in members:
+        directory = tmp_path / member.node_id
+        nodes.append(GroupNode(directory, member, members, nodes, store, create_rows))
+    for node in nodes:
+        node.catalog.apply_snapshot(records)
+        node.archive.fetcher.local_sources = [other.blobs for other in nodes if other is not node]
+    nodes[2].is_up = False
+    yield nodes
+    asyncio.run(store.close())

@@ -1,0 +1,88 @@
+"""What garbage collection keeps, what repair fetches, and how a node follows the head."""
+
+import msgspec
+
+from refbank.protocol.messages import PartTypeSettings
+from refbank.server.cluster import keys
+from refbank.server.ledger import archive
+from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, StoreRequest
+
+
+async def publish_rows(node, seed):
+    await node.submit_rows(seed)
+    return await node.publish_version()
+
+
+async def test_collection_deletes_only_the_shards_of_old_unpinned_versions(nodes):
+    node = nodes[0]
+    await node.archive.collect_garbage()
+    manifests = [await publish_rows(node, seed) for seed in range(1, RETAINED_VERSION_COUNT + 3)]
+    node.catalog.part_types["p"] = msgspec.structs.replace(
+        node.archive.part_type, settings=PartTypeSettings(pinned_versions=(1,))
+    )
+    await node.archive.reconcile_copies()
+    digests = set(node.blobs.list_digests())
+    await node.archive.collect_garbage()
+    assert digests - set(node.blobs.list_digests()) == set(manifests[1].list_recomputable_blobs())
+
+
+async def test_lagging_node_keeps_a_blob_that_it_confirmed_for_a_later_head(nodes):
+    node, blob = nodes[0], nodes[0].write_rows(9)
+    await node.archive.collect_garbage()  # finds the blob unreferenced at head 0
+    for head_version in (1, 0):  # The second request was delayed.
+        request = StoreRequest(digests=[blob], source_id="1", head_version=head_version)
+        await node.archive.store_blobs(request)
+    await publish_rows(node, 1)
+    await node.archive.collect_garbage()
+    assert blob in node.blobs
+    await publish_rows(node, 2)
+    await node.archive.collect_garbage()
+    assert blob not in node.blobs
+
+
+async def test_repair_fetches_the_published_and_the_unpublished_ledger(nodes):
+    manifest = await publish_rows(nodes[0], 1)
+    receipt = await nodes[0].submit_rows(2)
+    await nodes[2].archive.repair_blobs(is_complete=True)
+    expected = {*manifest.list_blobs(), nodes[0].write_rows(1), nodes[0].write_rows(2)}
+    assert set(nodes[2].blobs.list_digests()) == expected
+    assert [entry.receipt for entry in nodes[2].archive.copies.list_entries()] == [receipt]
+
+
+async def test_history_is_synced_before_the_copy_of_a_published_entry_is_deleted(
+    nodes, monkeypatch
+):
+    node_archive, syncs = nodes[0].archive, []
+    await publish_rows(nodes[0], 1)
+    list_copies = node_archive.copies.list_entries
+    monkeypatch.setattr(archive, "sync_file", lambda path: syncs.append((path, len(list_copies()))))
+    await node_archive.reconcile_copies()
+    assert syncs == [(node_archive.store.history.path, 1)]
+    assert list_copies() == []
+
+
+async def test_head_comes_from_a_quorum_and_not_from_the_catalog(nodes):
+    await publish_rows(nodes[1], 1)
+    manifest = await publish_rows(nodes[0], 2)
+    assert nodes[1].catalog.heads["p"].version == 1
+    assert await nodes[1].archive.find_manifest(None) == manifest
+
+
+async def test_lost_version_is_replaced_and_its_contribution_is_kept_as_an_orphan(nodes):
+    node = nodes[0]
+    await node.archive.collect_garbage()
+    await publish_rows(node, 1)
+    first_head = await node.read_record(keys.HEADS + "p")
+    receipt = await node.submit_rows(2)
+    await node.publish_version()
+    await node.archive.reconcile_copies()
+
+    # The store returns to version 1, and the other nodes commit another version 2.
+    await nodes[1].coordinator.transact(puts={keys.HEADS + "p": first_head.value})
+    manifest = await publish_rows(nodes[1], 3)
+    await node.coordinator.refresh_catalog()
+    await node.archive.reconcile_copies()
+    assert await node.archive.find_manifest(2) == manifest
+    assert [entry.receipt for entry in node.archive.orphans] == [receipt]
+    await node.archive.collect_garbage()
+    assert node.archive.orphans[0].blob in node.blobs

@@ -1,0 +1,44 @@
+"""Which shards and versions a node holds in memory and offers to a search."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from refbank.banks.shards import load_shard, write_base, write_delta
+from refbank.errors import InvalidInputError
+from refbank.search import ExactIndex
+from refbank.server.scoring.replica import BankReplica, LoadedVersion
+from refbank.storage.blobs import BlobStore
+
+
+def test_version_is_searched_only_with_all_requested_shards():
+    loaded = LoadedVersion(None, {shard: SimpleNamespace(index=shard) for shard in (0, 2)})
+    assert loaded.get_indexes([0, 2]) == [0, 2]
+    assert loaded.get_indexes([0, 1, 2]) is None
+
+
+async def test_current_version_never_decreases(nodes):
+    heads = []
+    for seed in (1, 2):
+        await nodes[0].submit_rows(seed)
+        await nodes[0].publish_version()
+        heads.append(nodes[0].catalog.heads["p"])
+    replica = BankReplica(nodes[0].archive, Mock(), None, 1)
+    for head in reversed(heads):
+        await replica.follow_head(head, shards=[])
+    assert replica.current.manifest.version == 2
+
+
+def test_shard_does_not_extend_the_shard_of_an_abandoned_draft(tmp_path, create_rows):
+    blobs, rows, no_ids = BlobStore(tmp_path), create_rows(12, 0), np.empty(0, np.int64)
+    base = write_base(blobs, ExactIndex.build(rows[:10]))
+    abandoned, committed = (
+        write_delta(blobs, base, rows[[index]], np.array([index]), no_ids) for index in (10, 11)
+    )
+    shard = load_shard(blobs, committed, load_shard(blobs, abandoned))
+    assert shard.index.get_row_ids().tolist() == [*range(10), 11]
+    with pytest.raises(InvalidInputError, match="expected row_count=12"):
+        load_shard(blobs, msgspec.structs.replace(committed, row_count=12))

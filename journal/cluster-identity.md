@@ -66,3 +66,37 @@ Tolerating "lost" contributions and versions in the existing checks would also h
 The history is split at each restore instead. Each period must keep every promise, starting from the
 backup's versions and receipts; floors and version numbers are checked across all periods. The plants'
 processes are killed before the loss, so that every call belongs to one period.
+
+Three restores and three foreign disks, alternating, on five nodes under load:
+
+| Store | Seed | Versions checked | Scores | Violations |
+| --- | --- | --- | --- | --- |
+| SQLite | 2 | 916 | 29,745 | 0 |
+| etcd | 3 | 839 | 30,297 | 0 |
+
+A version that a restore keeps is checked, and counted, again in each later period. Two earlier runs
+failed in the harness: a client without the CA certificate, and a final audit that did not skip the
+lost version numbers.
+
+## Rules, and the test that fails without each
+
+Each rule was disabled once. The tests are in `tests/faults/test_cluster_identity.py` and
+`tests/server/test_identity_decisions.py`.
+
+| Rule | Test name contains |
+| --- | --- |
+| A proposer keeps an identity that may have been chosen | `concurrent_proposers` |
+| Each store write is conditional on the cluster ID | `neither_read_nor_written` |
+| A catalog ignores another cluster's | `catalog_ignores` |
+| Provisional labels do not vote | `recovered_survivor_prevails` |
+| A disk must be its bundle's | `new_bundle_on_an_old_data_directory` |
+| A node refuses a request that names another cluster | `same_bundles_is_refused` |
+| An unlabeled disk's history is compared | `unlabeled_disk` |
+| An adopting node discards its catalog and cache | `scoring_disk_under_a_new_bundle` |
+| A running node stops when it is outvoted | `siblings_and_a_chain` |
+| etcd's cluster ID derives from the identity | `runs_through_the_rebuild` |
+
+The last test at first passed without its rule: the old member was fenced before it won an election,
+so that hazard remains unreproduced. The test now compares etcd's cluster IDs. Disabling the client's
+own refusal also failed no end-to-end test, because the old node refuses the request too; it matters
+against nodes of release 0.2.0, and `tests/protocol/test_identity.py` asserts it directly.

@@ -1,9 +1,12 @@
 """Foreign disks, rebuilt clusters, and restores that scoring nodes and stations survive."""
 
+import contextlib
 import json
 import shutil
 import subprocess
 import sys
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -15,6 +18,7 @@ from refbank.files import read_checked_file, write_checked_file
 from refbank.protocol.messages import PartTypeSettings
 from refbank.server.config import read_node_config
 from refbank.server.identity.label import Label, derive_upgraded_identity, write_label
+from refbank.server.rejoin.stores import create_ssl_context
 from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import replace_content
@@ -123,17 +127,28 @@ def test_disk_of_a_cluster_on_the_same_bundles_is_refused_and_spoils_no_recovery
         assert hash_directory(cluster.get_data_directory(2)) == before
 
 
+def read_etcd_cluster_id(cluster, index):
+    config = read_node_config(cluster.get_config_path(index))
+    address, context = urlsplit(config.member.etcd_client_url).netloc, create_ssl_context(config)
+    connection = HTTPSConnection(address, timeout=TIMEOUT_SECONDS, context=context)
+    with contextlib.closing(connection):
+        connection.request("POST", "/v3/maintenance/status", b"{}")
+        return json.loads(connection.getresponse().read())["header"]["cluster_id"]
+
+
 def test_old_node_that_runs_through_the_rebuild_cannot_join_the_new_etcd(tmp_path):
     with LocalCluster(tmp_path / "cluster", 3, "etcd", config_overrides=OVERRIDES) as cluster:
         old_client = cluster.create_client()
         for sequence in range(1, 4):
             publish_vectors(old_client, sample_vectors(sequence), sequence)
+        old_etcd_id = read_etcd_cluster_id(cluster, 0)
         cluster.pause_node(2)
         reinstall_storage_nodes(cluster, [0, 1])
         start_nodes(cluster, [0, 1])
         with connect_to_nodes(cluster, [0, 1]) as client:
             publish_vectors(client, DEFECT, 1)
             digest = client.get_manifest("panel", 1).digest
+            assert read_etcd_cluster_id(cluster, 0) != old_etcd_id
             cluster.resume_node(2)
             wait_for_log(cluster, 2, "belongs to another cluster")
             assert publish_vectors(client, sample_vectors(9), 2)[1] == 2
@@ -290,8 +305,9 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                 with connect_to_nodes(cluster, [0]) as admin:
                     wait_until(lambda: list_foreign_nodes(admin) == ["node-1"])
                     assert not is_live(admin, 1)
-                    verdict = station.inspect_part(DEFECT, timeout_seconds=3)
-                    assert verdict.outcome == "not_inspected"
+                    wait_until(
+                        lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
+                    )
                     run_on_cluster(cluster, "restore", tmp_path / backup_name, "--keep-credentials")
                     if len(cluster_ids) == 2:
                         run_on_cluster(cluster, "backup", tmp_path / "second")

@@ -111,7 +111,13 @@ to a third of a shard, so compare them with the last column.
 - A station that sent noise without pause got 13 uploads acknowledged. Healthy uploads were meanwhile
   acknowledged within 0.2 s, and the version took 54 s for an estimate of about 300 s.
 - 360 x 16,384 clustered rows into an empty bank on 6 cores: 410 s, in two versions of 256 and 104
-  uploads. Only the limit on bytes refused any.
+  uploads. Only the limit on bytes refused any. I did not run all 720, or 0.2.0 under the same load.
+- Noise from 90 stations into an empty bank on 6 cores: 85 uploads filled the limit of 420 s, and their
+  version took 327 s.
+- `benchmarks/cluster_merging.py` on 6 cores: the first version took 200 s and 603 core-seconds in five
+  levels (documented for 0.2.0: 557), and an hour's uploads 15 and 19 core-seconds (12 to 18).
+- One upload of 256 MiB into a full bank of 2M rows on 6 cores was acknowledged after 5 s, including its
+  sample, and published after 25 s. At gain 1,000 it took 6 s and 95 s.
 
 ## Not covered
 

@@ -58,11 +58,11 @@ rows, a faulty station got its limit into the bank and no more: 32 to 256 rows b
 
 ## Wrong guesses
 
-- **Distance to a sample is enough.** It held 11 of 270 healthy `clustered` syncs. A sample misses
-  2 to 8% of the 1,024 components, and each missed one looks like a far mode. Their whitened norm is
+- **Distance to a sample is enough.** It held 11 of 270 healthy `clustered` syncs. A sample misses the
+  components of 2 to 8% of an upload's rows, and each missed one looks like a far mode. Their whitened norm is
   ordinary, so the rule now needs both.
 - **Whitening exposes noise.** Matched noise is only 1.5 to 1.7 times as far as usual on `diffuse` and
-  the tiles, and so is the healthiest 0.1%. What separates them is direction: noise has 1.8 to 3 times
+  the tiles, and so are the farthest healthy rows. Direction separates them: noise has 1.8 to 3 times
   the usual share of its energy on the low-variance half of the axes, and far healthy rows 0.8 to 1.1.
 - **The upper median of the stations is the careful vote.** With one healthy and one faulty station
   it is the faulty one's. The lower median holds a faulty first contributor's next upload.

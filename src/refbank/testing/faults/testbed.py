@@ -113,11 +113,14 @@ class FaultTestbed:
         self.disks: dict[Path, Disk] = {}  # by mount point
         self.voters = list(range(options.node_count))
         self.nodes = list(self.voters)  # the current members
+        overrides: dict[str, object] = {"scoring_thread_count": 2, "merge_thread_count": 1}
+        if options.previous_release is not None:
+            overrides["deployment_id"] = None  # as in the bundles of release 0.2.0
         self.cluster = LocalCluster(
             directory / "cluster",
             metadata=options.metadata,
             nodes=[NodeSpec(host=self._add_host(f"node-{index}")) for index in self.voters],
-            config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
+            config_overrides=overrides,
             environment=lambda index: self._environment | self.node_environments.get(index, {}),
             command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
         )

@@ -62,3 +62,24 @@ def test_progress_reaches_its_total(publisher, first):
     reports = []
     verify_version(publisher.store, publisher.head, 1, lambda *counts: reports.append(counts))
     assert reports == sorted(reports) and reports[-1] == (500, 500)
+
+
+def publish_with_sequence(publisher, sequence, *, is_recovered=False):
+    """The publisher's versions have created_at=1.0, so an earlier receipt has missed one."""
+    contribution = publisher.create_contribution(5)
+    receipt = msgspec.structs.replace(
+        contribution.receipt, sequence=sequence, acknowledged_at=0.5 if is_recovered else 2.0
+    )
+    publisher.publish_version([msgspec.structs.replace(contribution, receipt=receipt)])
+
+
+@pytest.mark.parametrize(
+    ("is_first_recovered", "is_second_recovered", "expected"),
+    [(False, False, ["ledger"]), (False, True, []), (True, False, ["ledger"])],
+)
+def test_only_a_recovered_entry_may_repeat_a_sequence(
+    publisher, first, is_first_recovered, is_second_recovered, expected
+):
+    publish_with_sequence(publisher, 77, is_recovered=is_first_recovered)
+    publish_with_sequence(publisher, 77, is_recovered=is_second_recovered)
+    assert list_failures(publisher) == expected

@@ -127,18 +127,21 @@ class _Verifier:
         entry_count = vector_count = error_count = 0
         previous = None
         for manifest, chunk in zip(self._chain, self._chunks, strict=True):
+            sequence_keys: set[tuple[str, int]] = set()
             for entry in chunk.entries:
                 receipt = entry.contribution.receipt
+                sequence_keys.add(sequence_key := (receipt.station_id, receipt.sequence))
                 keys: set[tuple[str | int, ...]] = {
                     (receipt.contribution_id,),
-                    (receipt.station_id, receipt.sequence),
+                    sequence_key,
                     (receipt.station_id, receipt.digest),
                 }
                 if _was_recovered(receipt, manifest, previous):
-                    keys.remove((receipt.station_id, receipt.sequence))
+                    keys.remove(sequence_key)
                 error_count += entry.first_vector_id != vector_count or bool(keys & identities)
                 identities |= keys
                 entry_count, vector_count = entry_count + 1, vector_count + receipt.row_count
+            identities |= sequence_keys  # No later upload may reuse a recovered sequence.
             for retraction in chunk.retractions:
                 identifier = retraction.contribution_id
                 error_count += (identifier,) not in identities or identifier in retracted

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Awaitable, Collection, Iterable
+import random
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -24,6 +25,23 @@ async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def retry_with_backoff(
+    operation: Callable[[], Awaitable[T]], select_delay: Callable[[Exception, float], float]
+) -> T:
+    """Repeat `operation` until it succeeds. The one retry loop; callers supply the policy.
+
+    `select_delay` gets the error and the previous delay, at first 0. It returns the next delay in
+    seconds, to which jitter is applied, or raises to end the retries.
+    """
+    delay_seconds = 0.0
+    while True:
+        try:
+            return await operation()
+        except Exception as error:
+            delay_seconds = select_delay(error, delay_seconds)
+        await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
 
 
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

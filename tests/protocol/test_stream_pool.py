@@ -3,7 +3,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from refbank.protocol.frames import EXTENSIONS_HEADER
+from refbank.protocol.frames import FRAME_VERSION_HEADER
 from refbank.protocol.stream_pool import PooledStream, StreamPool
 
 
@@ -73,7 +73,7 @@ def test_only_a_node_that_announces_extensions_gets_one_or_a_cancellation(has_ex
 
     async def open_stream():
         return PooledStream(
-            frames, Mock(headers={EXTENSIONS_HEADER: "1"} if has_extensions else {})
+            frames, Mock(headers={FRAME_VERSION_HEADER: "2"} if has_extensions else {})
         )
 
     async def cancel_request():

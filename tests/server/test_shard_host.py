@@ -9,12 +9,13 @@ import pytest
 
 from refbank.files import write_checked_file
 from refbank.protocol.messages import Member, PartType
+from refbank.scoring.local.subscriber import LoadedVersion
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.planning import Demand
-from refbank.server.scoring.replica import BankReplica, LoadedVersion
+from refbank.server.scoring.replica import BankReplica
 
 MEMBERS = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(8)]
 NAMES = [f"p{index}" for index in range(12)]

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
+from refbank.concurrency import retry_with_backoff
 from refbank.errors import ForeignClusterError, OverloadedError, UnavailableError
 from refbank.protocol.transport import NodeUnreachableError
 
@@ -151,21 +152,21 @@ async def retry_until_timeout(
     may_retry_overload: Callable[[float], bool] = lambda elapsed_seconds: True,
 ) -> T:
     """Repeat `operation` with backoff while it is unavailable."""
-    started_at, delay_seconds = time.monotonic(), 0.02
-    last_error = UnavailableError("no node answered")
+    started_at, last_error = time.monotonic(), UnavailableError("no node answered")
+
+    def select_delay(error: Exception, previous_seconds: float) -> float:
+        nonlocal last_error
+        is_overloaded = isinstance(error, OverloadedError)
+        if not isinstance(error, UnavailableError) or (
+            is_overloaded and not may_retry_overload(time.monotonic() - started_at)
+        ):
+            raise error
+        last_error = error
+        return min(max(2 * previous_seconds, 0.2 if is_overloaded else 0.02), 1.0)
+
     try:
         async with asyncio.timeout(timeout_seconds):
-            while True:
-                try:
-                    return await operation()
-                except OverloadedError as error:
-                    if not may_retry_overload(time.monotonic() - started_at):
-                        raise
-                    last_error, delay_seconds = error, max(delay_seconds, 0.2)
-                except UnavailableError as error:
-                    last_error = error
-                await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
-                delay_seconds = min(2 * delay_seconds, 1.0)
+            return await retry_with_backoff(operation, select_delay)
     except TimeoutError:
         error_types = (OverloadedError, ForeignClusterError, UnavailableError)
         error_type = next(t for t in error_types if isinstance(last_error, t))

@@ -3,9 +3,12 @@
 A frame is the sizes of its header and body as two little-endian uint32, the body, and the header.
 The two sides alternate: a request, then its reply. Closing the connection cancels a request.
 
-If the upgrade's response has `EXTENSIONS_HEADER`, a request's header may end with
-`EXTENSION_SEPARATOR` and an extension, and the caller may cancel a request with a bare prefix. The
-request then still gets its one reply.
+The upgrade's response names the node's version of the protocol in `FRAME_VERSION_HEADER`. A node
+accepts the frames of all earlier versions, and a caller sends none of a later one.
+
+1. Release 0.2.0, which sends no such header.
+2. A request's header may end with `EXTENSION_SEPARATOR` and an extension. The caller may cancel a
+   request with a bare prefix; the request then still gets its one reply.
 """
 
 from __future__ import annotations
@@ -18,7 +21,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 UPGRADE_PROTOCOL = "tcp"  # the token for a raw byte stream, which aiohttp recognizes
-EXTENSIONS_HEADER = "Refbank-Frame-Extensions"
+FRAME_VERSION_HEADER = "Refbank-Frame-Version"
+FRAME_VERSION = 2
 EXTENSION_SEPARATOR = b"\0"  # JSON cannot contain it
 MAX_FRAME_HEADER_BYTES = 2**16
 MAX_FRAME_BODY_BYTES = 2**28 + 2**23  # the largest score request as float32, with its bounds

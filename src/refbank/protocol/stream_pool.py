@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from refbank.concurrency import cancel_tasks
-from refbank.protocol.frames import EXTENSION_SEPARATOR, EXTENSIONS_HEADER, Frame, FrameStream
+from refbank.protocol.frames import EXTENSION_SEPARATOR, FRAME_VERSION_HEADER, Frame, FrameStream
 
 T = TypeVar("T")
 
@@ -34,8 +34,13 @@ class PooledStream:
     used_at: float = 0.0
 
     @property
+    def frame_version(self) -> int:
+        value = self.upgrade.headers.get(FRAME_VERSION_HEADER, "")
+        return int(value) if value.isdecimal() else 1
+
+    @property
     def has_extensions(self) -> bool:
-        return EXTENSIONS_HEADER in self.upgrade.headers
+        return self.frame_version >= 2
 
     def close(self) -> None:
         self.frames.transport.abort()

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import closing
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from blake3 import blake3
@@ -13,6 +14,8 @@ from blake3 import blake3
 from refbank.errors import UnavailableError
 from refbank.files import AtomicFile, create_directory
 from refbank.protocol.limits import validate_digest
+
+T = TypeVar("T")
 
 ALIGNMENT_BYTES = 64
 _READ_BYTES = 2**20
@@ -31,6 +34,21 @@ class MissingBlobError(UnavailableError):
 
 class CorruptBlobError(MissingBlobError):
     """The blob's content did not match its digest, and it has been removed."""
+
+
+async def run_with_blobs(
+    operation: Callable[[], Awaitable[T]], fetch_blobs: Callable[[list[str]], Awaitable[None]]
+) -> T:
+    """Run `operation`; whenever it finds a blob missing or corrupt, fetch that and repeat."""
+    fetched: set[str] = set()
+    while True:
+        try:
+            return await operation()
+        except MissingBlobError as error:
+            if error.digest in fetched:
+                raise
+            fetched.add(error.digest)
+            await fetch_blobs([error.digest])
 
 
 class BlobWriter:

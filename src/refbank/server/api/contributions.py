@@ -25,6 +25,7 @@ from refbank.protocol.limits import (
 )
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.scoring.scorer import check_extractor
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     RESERVATION_KEY,
@@ -48,7 +49,6 @@ from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.node import Node
-from refbank.server.scoring.service import check_extractor
 
 _MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
 

@@ -18,7 +18,8 @@ from refbank.formats import DECODE_ERRORS
 from refbank.protocol.call_options import CallOptions, Extension
 from refbank.protocol.frames import (
     EXTENSION_SEPARATOR,
-    EXTENSIONS_HEADER,
+    FRAME_VERSION,
+    FRAME_VERSION_HEADER,
     UPGRADE_PROTOCOL,
     Frame,
     FrameStream,
@@ -43,7 +44,8 @@ _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
 _EXTENSION_DECODER = msgspec.json.Decoder(Extension)
 _UPGRADE_RESPONSE = (
     "HTTP/1.1 101 Switching Protocols\r\n"
-    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n{EXTENSIONS_HEADER}: 1\r\n"
+    f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n"
+    f"{FRAME_VERSION_HEADER}: {FRAME_VERSION}\r\n"
 )
 
 

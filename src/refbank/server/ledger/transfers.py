@@ -14,7 +14,7 @@ from refbank.protocol.transport import Transport
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import SingleFlight
-from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.blobs import BlobStore, MissingBlobError, run_with_blobs
 
 T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
@@ -54,16 +54,8 @@ class BlobFetcher:
     async def run_with_blobs(
         self, operation: Callable[[], Awaitable[T]], source_id: str | None = None
     ) -> T:
-        """Run `operation`; whenever it finds a blob missing or corrupt, fetch that and repeat."""
-        fetched: set[str] = set()
-        while True:
-            try:
-                return await operation()
-            except MissingBlobError as error:
-                if error.digest in fetched:
-                    raise
-                fetched.add(error.digest)
-                await self.fetch_blobs([error.digest], source_id)
+        fetch_blobs = functools.partial(self.fetch_blobs, source_id=source_id)
+        return await run_with_blobs(operation, fetch_blobs)
 
     async def read_locally(self, function: Callable[[*Ts], T], *arguments: *Ts) -> T:
         """Like `run_with_blobs`, for a blocking function, which runs in a thread."""

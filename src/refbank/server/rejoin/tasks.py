@@ -6,6 +6,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
+from refbank.concurrency import retry_with_backoff
 from refbank.errors import RefbankError
 from refbank.server.concurrency import log_failure
 
@@ -16,16 +17,18 @@ _MIN_RETRY_DELAY_SECONDS, _MAX_RETRY_DELAY_SECONDS = 0.1, 0.5
 
 async def retry_until_available(activity: str, step: Callable[[], Awaitable[T]]) -> T:
     """Repeat `step` while it fails with an operating error, such as no quorum or a full disk."""
-    delay_seconds, last_message = _MIN_RETRY_DELAY_SECONDS, None
-    while True:
-        try:
-            return await step()
-        except (RefbankError, OSError) as error:
-            if str(error) != last_message:
-                log_failure(activity, error)
-            last_message = str(error)
-        await asyncio.sleep(delay_seconds)
-        delay_seconds = min(1.2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
+    last_message = None
+
+    def select_delay(error: Exception, previous_seconds: float) -> float:
+        nonlocal last_message
+        if not isinstance(error, RefbankError | OSError):
+            raise error
+        if str(error) != last_message:
+            log_failure(activity, error)
+        last_message = str(error)
+        return min(max(1.2 * previous_seconds, _MIN_RETRY_DELAY_SECONDS), _MAX_RETRY_DELAY_SECONDS)
+
+    return await retry_with_backoff(step, select_delay)
 
 
 async def run_until_first_ends(*coroutines: Coroutine[Any, Any, T]) -> T:

@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 
-from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.failover import NodeHealth
 from refbank.protocol.limits import validate_digest
@@ -15,6 +14,7 @@ from refbank.protocol.messages import PartType, Route
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
+from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
@@ -29,15 +29,6 @@ _OLD_VERSION_WAIT_SECONDS = 10.0
 
 class NotLoadedError(UnavailableError):
     """This node does not hold the requested shards of a suitable version."""
-
-
-def check_extractor(part_type: PartType, extractor_id: str | None) -> None:
-    if part_type.extractor_id not in (None, extractor_id):
-        problem = " is missing" if extractor_id is None else f"={extractor_id!r:.100} differs"
-        raise InvalidInputError(
-            f"extractor_id{problem}; part_type={part_type.name!r} accepts only features of "
-            f"extractor_id={part_type.extractor_id!r}"
-        )
 
 
 def check_query(part_type: PartType, query: ScoreQuery) -> None:
@@ -60,6 +51,25 @@ class _LocalRoutes:
 
     async def read_version_file(self, version: int, name: str) -> bytes:
         return await self._service.read_version_file(self._name, version, name)
+
+
+class _LoadedBankScorer:
+    """The BankScorer of a node that holds every shard."""
+
+    def __init__(self, service: ScoringService, part_type: PartType) -> None:
+        self._service, self._part_type = service, part_type
+
+    async def score_patches(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        shards = range(self._part_type.shard_count)
+        return await self._service.score_shards(
+            self._part_type, shards, query, patches, None, excluded_ids, options
+        )
 
 
 class ScoringService:
@@ -131,6 +141,22 @@ class ScoringService:
         )
         return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
 
+    async def _select_scorer(
+        self, part_type: PartType, query: ScoreQuery
+    ) -> BankScorer[Awaitable[ScoreResult]]:
+        """Search here if all shards are loaded, and otherwise on the replicas."""
+        name, shards = part_type.name, range(part_type.shard_count)
+        if (replica := self._host.replicas.get(name)) is not None:
+            if replica.select_version(query, shards) is not None:
+                return _LoadedBankScorer(self, part_type)
+            replica.request_named_version(query, shards)
+        await self.find_route(name)
+        if name not in self._fan_outs:
+            site = self._coordinator.peers.member.site
+            routes = _LocalRoutes(self, name)
+            self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
+        return self._fan_outs[name]
+
     async def score_bank(
         self,
         part_type: PartType,
@@ -139,24 +165,13 @@ class ScoringService:
         excluded_ids: VectorIds | None,
         options: CallOptions,
     ) -> ScoreResult:
-        """Search every shard: here if all are loaded, otherwise on the replicas."""
-        name = part_type.name
-        with contextlib.suppress(NotLoadedError):
-            return await self.score_shards(
-                part_type, range(part_type.shard_count), query, patches, None, excluded_ids, options
-            )
-        await self.find_route(name)
-        if name not in self._fan_outs:
-            site = self._coordinator.peers.member.site
-            routes = _LocalRoutes(self, name)
-            self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
+        """Search every shard of one version."""
+        scorer = await self._select_scorer(part_type, query)
         try:
             async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):
-                return await self._fan_outs[name].score_patches(
-                    patches, query, excluded_ids, options
-                )
+                return await scorer.score_patches(patches, query, excluded_ids, options)
         except TimeoutError:
-            raise UnavailableError(f"no replica of part_type={name!r} answered") from None
+            raise UnavailableError(f"no replica of part_type={part_type.name!r} answered") from None
 
     async def score_old_version(
         self,

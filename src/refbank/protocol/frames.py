@@ -36,6 +36,14 @@ class Frame(NamedTuple):
     body: memoryview
 
 
+def estimate_slack_bytes(buffer_bytes: int) -> int:
+    """Return how much more memory than its written part an `np.empty` buffer can take.
+
+    Its pages take memory only once they are written, but from 4 MiB NumPy asks for huge pages.
+    """
+    return 2**21 if buffer_bytes >= 2**22 else 0
+
+
 def encode_frame(header: bytes, body: Sequence[bytes | memoryview]) -> list[bytes | memoryview]:
     return [_PREFIX.pack(len(header), sum(map(len, body))), *body, header]
 
@@ -77,7 +85,7 @@ class FrameStream(asyncio.BufferedProtocol):
     def read_frame(
         self, may_continue: Callable[[int], bool] | None = None
     ) -> asyncio.Future[Frame | None]:
-        """Return the next frame. `may_continue` gets the size of each piece that has arrived.
+        """Return the next frame. `may_continue` gets the memory of each piece that has arrived.
 
         If it returns False for an incomplete frame, reading stops and the result is None. The
         next call continues with that frame.
@@ -114,7 +122,7 @@ class FrameStream(asyncio.BufferedProtocol):
             if header_bytes > MAX_FRAME_HEADER_BYTES or body_bytes > MAX_FRAME_BODY_BYTES:
                 self.transport.abort()
                 return
-            # The pages of a large buffer take memory only once they are written.
+            nbytes += estimate_slack_bytes(header_bytes + body_bytes)
             self._sizes, self._payload = sizes, np.empty(header_bytes + body_bytes, np.uint8).data
         if self._waiter is None or self._waiter.done():  # The peer sent out of turn.
             self.transport.abort()

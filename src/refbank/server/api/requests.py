@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
+from refbank.protocol.frames import estimate_slack_bytes
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
@@ -45,9 +46,10 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     buffer, size = np.empty(check_body_size(request, max_bytes), np.uint8).data, 0
     if not request.body_exists:  # aiohttp's chunk iterator over an absent body never ends.
         return buffer
+    if (reservation := request.get(RESERVATION_KEY)) is not None:
+        await reservation.reserve_bytes(estimate_slack_bytes(len(buffer)))
     if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-    reservation = request.get(RESERVATION_KEY)
     with contextlib.closing(Deadline()) as deadline, deadline:
         deadline.record_bytes(0)
         async for chunk, _ in request.content.iter_chunks():

@@ -82,7 +82,7 @@ def create_bank(name, kind, options):
 
 def measure_workload(name, kind, options):
     indexes, row_ids, rows, parts, build_cells = create_bank(name, kind, options)
-    time_parts(indexes, parts)  # Shards measure their clearances after about 20 parts.
+    time_parts(indexes, parts)  # Shards measure their exclusion radii after about 20 parts.
     results = [
         (distances, row_ids.searchsorted(ids)) for distances, ids in time_parts(indexes, parts)[0]
     ]

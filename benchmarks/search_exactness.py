@@ -15,7 +15,7 @@ from refbank.simulation.mixture import PROFILES
 
 ROW_COUNT = 2_000_000
 PART_COUNT = 4
-WARM_UP_COUNT = 50_000  # Enough patches for shards to measure their clearances.
+WARM_UP_COUNT = 50_000  # Enough patches for shards to measure their exclusion radii.
 THREAD_COUNT = len(os.sched_getaffinity(0))
 
 

@@ -24,7 +24,7 @@ def check_first_patches(indexes, row_blocks, part):
 
 
 def compare_indexes(name, baseline, index, parts):
-    for warmed in baseline, index:  # Clearances are measured after about 20 parts.
+    for warmed in baseline, index:  # Exclusion radii are measured after about 20 parts.
         time_parts([warmed], parts * (1 + 20 * (time_parts([warmed], parts)[1].mean() < 20)))
     runs = [[time_parts([i], parts)[1].mean() for i in (baseline, index)] for _ in range(3)]
     baseline_ms, ms = np.median(runs, axis=0)

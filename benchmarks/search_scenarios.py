@@ -34,7 +34,7 @@ def compare_layouts(rows, parts, layouts):
         nearest, flat_duration = measure_call(scan_with_numpy, rows, compute_half_norms(rows), part)
         check_answers(rows, part, result, nearest)
     for indexes in layouts.values():
-        time_parts(indexes, (2 * parts)[:32])  # Clearances are measured after about 20 parts.
+        time_parts(indexes, (2 * parts)[:32])  # Exclusion radii are measured after about 20 parts.
     runs, counters = {name: [] for name in layouts}, {}
     for _ in range(3):
         for name, indexes in layouts.items():

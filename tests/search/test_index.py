@@ -214,14 +214,14 @@ def test_searches_do_not_keep_an_index_alive(bank):
 
 def test_new_clusters_leave_the_widest_cell(bank, sample_subspace_mixture):
     rng = np.random.default_rng(2)
-    strays = 4 * rng.standard_normal((1000, DIMENSION), np.float32)
-    index = ExactIndex.build(np.concatenate([bank[0], strays]))
+    outliers = 4 * rng.standard_normal((1000, DIMENSION), np.float32)
+    index = ExactIndex.build(np.concatenate([bank[0], outliers]))
     added = sample_subspace_mixture(rng, 6000, DIMENSION, component_count=16)
-    added_ids, part_sizes = index.row_count + np.arange(len(added)), []
+    added_ids, subindex_sizes = index.row_count + np.arange(len(added)), []
     for step in np.split(np.arange(len(added)), 2):
         index = index.update(added[step], added_ids[step], [])
-        part_sizes.append([part.live_count for part in index._parts])
-    assert part_sizes == [[12_000], [9000, 6000]]
+        subindex_sizes.append([subindex.live_count for subindex in index._subindexes])
+    assert subindex_sizes == [[12_000], [9000, 6000]]
     assert_array_equal(index.search(added)[1], added_ids)
 
 

@@ -61,7 +61,7 @@ def test_wrong_separators_are_noticed(index, monkeypatch):
         compile_kernels()
 
 
-def test_wrong_clearances_are_noticed(index, monkeypatch):
+def test_wrong_exclusion_radii_are_noticed(index, monkeypatch):
     encode_homes = query.encode_homes
     monkeypatch.setattr(
         query, "encode_homes", lambda sites, cells, radii: encode_homes(-sites, cells, 1e3 * radii)

@@ -9,7 +9,7 @@ from numpy.testing import assert_array_equal
 from refbank.banks.layout import train_router
 from refbank.search import ExactIndex, compute_distances, search_indexes
 from refbank.search.cpu.build import component_cells
-from refbank.search.cpu.format.part import Part
+from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.simulation.mixture import PROFILES, Mixture
 
@@ -24,7 +24,7 @@ def bank():
         patch.setitem(PROFILES, "small", PROFILE)
         patch.setattr(component_cells, "MIN_SEPARATED_ROWS", 5000)
         patch.setattr(component_cells, "MAX_SEPARATORS_PER_ROW", 4)
-        patch.setattr(component_cells, "MAX_STRAY_FRACTION", 0.5)
+        patch.setattr(component_cells, "MAX_OUTLIER_FRACTION", 0.5)
         mixture = Mixture("small", 0)
         patches = mixture.sample_image(1, 1, 10)[:40], Mixture("small", 1).sample_patches(5, 0, 0)
         rows = [mixture.sample_patches(ROW_COUNT // 12, station, 0) for station in range(12)]
@@ -36,8 +36,8 @@ def test_separators_keep_the_rows_that_touch_them(bank, scale, offset):
     """Patches lie on the normals above the supporting rows, and have no slack in their bounds."""
     rows = bank[0] * np.float32(scale) + np.float32(offset)
     index = ExactIndex.build(rows)
-    part = Part.from_arrays(index.get_arrays())
-    separators, segment = part.partition.separators, part.segments[0]
+    subindex = Subindex.from_arrays(index.get_arrays())
+    separators, segment = subindex.partition.separators, subindex.segments[0]
     labels, matching_count = segment.get_labels(np.arange(ROW_COUNT)), 0
     for cell in np.unique(labels)[::4]:
         members, normals = segment.vectors[labels == cell], separators.decode_normals(cell)
@@ -48,7 +48,7 @@ def test_separators_keep_the_rows_that_touch_them(bank, scale, offset):
         bounds = compute_distances(patches, highest)
         others = np.setdiff1d(np.arange(ROW_COUNT), segment.row_ids[labels == cell])
         only_cell = segment.remove_rows(segment.find_rows(others)[1])
-        cell_index = ExactIndex(rows.shape[1], [replace(part, segments=(only_cell,))])
+        cell_index = ExactIndex(rows.shape[1], [replace(subindex, segments=(only_cell,))])
         assert np.all(search_indexes([cell_index], patches, upper_bounds=bounds)[0] <= bounds)
     assert matching_count > 1000
 

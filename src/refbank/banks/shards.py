@@ -11,7 +11,7 @@ from refbank.banks.row_changes import subtract_ids
 from refbank.banks.segments import read_segment, write_segment
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import ShardLayout
-from refbank.search import ExactIndex
+from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
@@ -78,16 +78,19 @@ def load_shard(
     layout: ShardLayout,
     previous: LoadedShard | None = None,
     thread_count: int = 1,
+    backend: SearchBackend = CPU_BACKEND,
 ) -> LoadedShard:
     """Load `layout` into private memory. If `previous` is a prefix of it, read only the rest."""
     loaded = previous.layout.list_blobs() if previous else []
     if previous is not None and layout.list_blobs()[: len(loaded)] == loaded:
         index, deltas = previous.index, layout.deltas[len(previous.layout.deltas) :]
     else:
-        index = ExactIndex.from_arrays(read_segment(blobs, layout.base, _BASE_KIND))
+        index = backend.load_index(read_segment(blobs, layout.base, _BASE_KIND))
         deltas = layout.deltas
     if deltas:
-        index = index.update(*combine_deltas(blobs, deltas), thread_count=thread_count)
+        index = backend.update_index(
+            index, *combine_deltas(blobs, deltas), thread_count=thread_count
+        )
     if index.row_count != layout.row_count:
         raise InvalidInputError(
             f"the shard with base={layout.base} has {index.row_count} rows; "

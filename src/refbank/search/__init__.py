@@ -1,14 +1,18 @@
 """Exact nearest-neighbor search. The package performs no I/O."""
 
+from refbank.search.backend import SearchBackend
+from refbank.search.cpu.backend import CPU_BACKEND
 from refbank.search.cpu.index import ExactIndex, compile_kernels, search_indexes
 from refbank.search.cpu.runtime.cancellation import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.distances import compute_distance, compute_distances
 from refbank.search.cpu.self_check import KernelCheckError
 
 __all__ = [
+    "CPU_BACKEND",
     "Cancellation",
     "ExactIndex",
     "KernelCheckError",
+    "SearchBackend",
     "SearchCancelledError",
     "compile_kernels",
     "compute_distance",

@@ -14,11 +14,11 @@ from refbank.formats import check_format_version
 from refbank.search.cpu.build.strata import NormRange, compute_norms, split_strata
 from refbank.search.cpu.build.subsets import label_duplicates, split_subsets
 from refbank.search.cpu.format.layout import FORMAT_VERSION
-from refbank.search.cpu.format.part import SIZE_RATIO, Part, collect_rows, group_parts
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.scope import get_scopes
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.format.stored_arrays import pack_arrays, unpack_arrays
+from refbank.search.cpu.format.subindex import SIZE_RATIO, Subindex, collect_rows, group_subindexes
 from refbank.search.cpu.query.query import Search, prepare_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.self_check import check_kernels
@@ -28,10 +28,10 @@ from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 class ExactIndex:
     """An immutable set of rows with unique ids. Every method is thread-safe."""
 
-    def __init__(self, dimension: int, parts: Sequence[Part]) -> None:
-        self._parts = tuple(parts)
+    def __init__(self, dimension: int, subindexes: Sequence[Subindex]) -> None:
+        self._subindexes = tuple(subindexes)
         self.dimension = dimension
-        self.row_count = sum(part.live_count for part in parts)
+        self.row_count = sum(subindex.live_count for subindex in subindexes)
 
     @classmethod
     def build(
@@ -58,10 +58,10 @@ class ExactIndex:
             return cls(rows.shape[1], [])
         if query_sample is not None:
             query_sample = convert_to_rows(query_sample, rows.shape[1], name="query_sample")
-        parts = _build_parts(rows, ids, thread_count, expected_query_count, query_sample)
+        subindexes = _build_subindexes(rows, ids, thread_count, expected_query_count, query_sample)
         if expected_query_count == np.inf:
-            prepare_homes(get_scopes(parts)[0])
-        return cls(rows.shape[1], parts)
+            prepare_homes(get_scopes(subindexes)[0])
+        return cls(rows.shape[1], subindexes)
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> ExactIndex:
@@ -70,20 +70,20 @@ class ExactIndex:
         row_count, dimension = arrays["vectors"].shape
         if row_count == 0:
             return cls(dimension, [])
-        part, vectors, row_ids = unpack_arrays(arrays)
-        return cls(dimension, [part, *_build_parts(vectors, row_ids, 1)])
+        subindex, vectors, row_ids = unpack_arrays(arrays)
+        return cls(dimension, [subindex, *_build_subindexes(vectors, row_ids, 1)])
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
-        """Return the index as read-only arrays. Rows added to the first part rebuild it."""
+        """Return the index as read-only arrays. Rows added to the first subindex rebuild it."""
         arrays: dict[str, NDArray[Any]] = {"format": np.array([FORMAT_VERSION], np.int64)}
         no_rows = np.empty((0, self.dimension), np.float32)
         if self.row_count == 0:
             return arrays | {"vectors": no_rows}
-        no_ids, parts = np.empty(0, np.int64), list(self._parts)
-        if len(parts[0].segments) > 1:
-            parts = _build_parts(*collect_rows(self._get_segments(), no_rows, no_ids), 1)
-        other_rows = collect_rows(_list_segments(parts[1:]), no_rows, no_ids)
-        return arrays | pack_arrays(parts[0], *other_rows)
+        no_ids, subindexes = np.empty(0, np.int64), list(self._subindexes)
+        if len(subindexes[0].segments) > 1:
+            subindexes = _build_subindexes(*collect_rows(self._get_segments(), no_rows, no_ids), 1)
+        other_rows = collect_rows(_list_segments(subindexes[1:]), no_rows, no_ids)
+        return arrays | pack_arrays(subindexes[0], *other_rows)
 
     def get_row_ids(self) -> VectorIds:
         """Return the ids of all rows in ascending order."""
@@ -121,61 +121,62 @@ class ExactIndex:
         """Return an index without `removed_row_ids` and then with the added rows.
 
         It shares its arrays with this index. Added rows go into the cells of their stratum's
-        first part, and rows that fit none of them form parts of their own. Small segments and
-        parts are merged as they accumulate, so the amortized cost follows the size of the change.
+        first subindex, and rows that fit none of them form subindexes of their own. Small
+        segments and subindexes are merged as they accumulate, so the amortized cost follows the
+        size of the change.
         """
         vectors = convert_to_rows(
             added_vectors, self.dimension, name="added_vectors", allow_empty=True
         )
         ids = _convert_new_ids(added_row_ids, len(vectors), "added_row_ids")
         check_kernels()
-        parts = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
-        for segment in _list_segments(parts):
+        subindexes = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
+        for segment in _list_segments(subindexes):
             if len(present_ids := ids[segment.find_rows(ids)[0]]):
                 raise InvalidInputError(
                     f"added_row_ids contains {present_ids[0]}, which is already in the index"
                 )
 
-        norms, updated_parts = compute_norms(vectors), []
+        norms, updated_subindexes = compute_norms(vectors), []
         is_pending = np.ones(len(ids), np.bool_)
-        for stratum in group_parts(parts):
+        for stratum in group_subindexes(subindexes):
             is_member = is_pending & stratum[0].norm_range.accept_norms(norms)
             members = _select_rows(vectors, ids, np.flatnonzero(is_member))
-            updated_parts += _update_stratum(stratum, *members, thread_count)
+            updated_subindexes += _update_stratum(stratum, *members, thread_count)
             is_pending &= ~is_member
-        updated_parts += _build_parts(vectors[is_pending], ids[is_pending], thread_count)
-        return ExactIndex(self.dimension, updated_parts)
+        updated_subindexes += _build_subindexes(vectors[is_pending], ids[is_pending], thread_count)
+        return ExactIndex(self.dimension, updated_subindexes)
 
     def _get_segments(self) -> list[Segment]:
-        return _list_segments(self._parts)
+        return _list_segments(self._subindexes)
 
-    def _remove_rows(self, row_ids: VectorIds) -> list[Part]:
-        """Return the parts that still have rows after the removal."""
-        parts, is_found = [], np.zeros(len(row_ids), np.bool_)
-        for part in self._parts:
+    def _remove_rows(self, row_ids: VectorIds) -> list[Subindex]:
+        """Return the subindexes that still have rows after the removal."""
+        subindexes, is_found = [], np.zeros(len(row_ids), np.bool_)
+        for subindex in self._subindexes:
             segments = []
-            for segment in part.segments:
+            for segment in subindex.segments:
                 is_live, positions = segment.find_rows(row_ids)
                 segments.append(segment.remove_rows(positions))
                 is_found |= is_live
-            parts.append(replace(part, segments=tuple(segments)))
+            subindexes.append(replace(subindex, segments=tuple(segments)))
         _require_found(row_ids, is_found, "removed_row_ids")
-        return [part for part in parts if part.live_count]
+        return [subindex for subindex in subindexes if subindex.live_count]
 
 
-def _list_segments(parts: Sequence[Part]) -> list[Segment]:
-    return [segment for part in parts for segment in part.segments]
+def _list_segments(subindexes: Sequence[Subindex]) -> list[Segment]:
+    return [segment for subindex in subindexes for segment in subindex.segments]
 
 
-def _build_parts(
+def _build_subindexes(
     vectors: Vectors,
     row_ids: VectorIds,
     thread_count: int,
     query_count: float = np.inf,
     query_sample: Vectors | None = None,
-) -> list[Part]:
-    """Return one part for each subset of each stratum of the rows, with the largest first."""
-    norms, parts = compute_norms(vectors), []
+) -> list[Subindex]:
+    """Return one subindex for each subset of each stratum of the rows, with the largest first."""
+    norms, subindexes = compute_norms(vectors), []
     for rows in split_strata(norms):
         check_kernels()
         stratum, ids = _select_rows(vectors, row_ids, rows)
@@ -185,9 +186,9 @@ def _build_parts(
             sample = query_sample[is_similar] if is_similar.any() else None
         for subset in split_subsets(stratum):
             subset_rows = _select_rows(stratum, ids, subset)
-            parts.append(Part.build(*subset_rows, thread_count, query_count, sample))
+            subindexes.append(Subindex.build(*subset_rows, thread_count, query_count, sample))
             sample = None  # Few of its patches resemble the smaller subsets.
-    return parts
+    return subindexes
 
 
 def _select_rows(vectors: Vectors, row_ids: VectorIds, rows: Indices) -> tuple[Vectors, VectorIds]:
@@ -196,24 +197,24 @@ def _select_rows(vectors: Vectors, row_ids: VectorIds, rows: Indices) -> tuple[V
 
 
 def _update_stratum(
-    parts: list[Part], vectors: Vectors, row_ids: VectorIds, thread_count: int
-) -> list[Part]:
-    """Return `parts` with the added rows. It builds them again once most rows have changed."""
-    segments = _list_segments(parts)
-    row_count = len(row_ids) + sum(part.live_count for part in parts)
+    subindexes: list[Subindex], vectors: Vectors, row_ids: VectorIds, thread_count: int
+) -> list[Subindex]:
+    """Return `subindexes` with the added rows. It builds them again once most rows have changed."""
+    segments = _list_segments(subindexes)
+    row_count = len(row_ids) + sum(subindex.live_count for subindex in subindexes)
     if 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
-        return _build_parts(*collect_rows(segments, vectors, row_ids), thread_count)
-    spread = float(np.median(parts[0].partition.cells["typical_radius"]))
+        return _build_subindexes(*collect_rows(segments, vectors, row_ids), thread_count)
+    spread = float(np.median(subindexes[0].partition.cells["typical_radius"]))
     is_duplicate = label_duplicates(vectors, spread) > 0
     ordinary_rows = _select_rows(vectors, row_ids, np.flatnonzero(~is_duplicate))
-    parts[0], unfit_vectors, unfit_ids = parts[0].add_rows(*ordinary_rows, thread_count)
+    subindexes[0], unfit_vectors, unfit_ids = subindexes[0].add_rows(*ordinary_rows, thread_count)
     vectors = np.concatenate([unfit_vectors, vectors[is_duplicate]])
     row_ids = np.concatenate([unfit_ids, row_ids[is_duplicate]])
     if len(row_ids):
-        while len(parts) > 1 and parts[-1].live_count < SIZE_RATIO * len(row_ids):
-            vectors, row_ids = collect_rows(parts.pop().segments, vectors, row_ids)
-        parts += _build_parts(vectors, row_ids, thread_count)
-    return parts
+        while len(subindexes) > 1 and subindexes[-1].live_count < SIZE_RATIO * len(row_ids):
+            vectors, row_ids = collect_rows(subindexes.pop().segments, vectors, row_ids)
+        subindexes += _build_subindexes(vectors, row_ids, thread_count)
+    return subindexes
 
 
 def _convert_ids(row_ids: ArrayLike, name: str) -> VectorIds:
@@ -278,9 +279,11 @@ def search_indexes(
         if values is not None and np.shape(values) not in shapes:
             expected = " or ".join(map(str, shapes))
             raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected {expected}")
-    if parts := [part for index in indexes for part in index._parts]:
+    if subindexes := [subindex for index in indexes for subindex in index._subindexes]:
         check_kernels()
-        search = Search(get_scopes(parts), patches, thread_count, cancellation or Cancellation())
+        search = Search(
+            get_scopes(subindexes), patches, thread_count, cancellation or Cancellation()
+        )
         if upper_bounds is not None:
             search.queries["distance"] = upper_bounds
         if excluded_row_ids is not None:

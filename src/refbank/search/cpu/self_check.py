@@ -19,12 +19,12 @@ from numpy.typing import NDArray
 from refbank.errors import RefbankError
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import PANEL_AXES
-from refbank.search.cpu.format.part import Part
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
 from refbank.search.cpu.format.planes import Planes
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.separators import Separators
+from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.query import Search, measure_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
@@ -106,10 +106,10 @@ def _create_scopes(
     segment = encode_segment(
         partition, rows, np.arange(len(rows)), labels, np.zeros_like(labels), 1
     )
-    yield "balls and boxes", Scope([Part(partition, (segment,), None)])
+    yield "balls and boxes", Scope([Subindex(partition, (segment,), None)])
 
     planes = Planes.encode(segment, int(np.argmax(CELL_ROW_COUNTS)), 1)
-    scope = Scope([Part(partition, (segment,), planes)])
+    scope = Scope([Subindex(partition, (segment,), planes)])
     measure_homes(scope)
     yield "home cells and hyperplanes", scope
 
@@ -123,4 +123,4 @@ def _create_scopes(
         replace(partition, separators=separators),
         replace(segment, supports=supports),
     )
-    yield "separators", Scope([Part(partition, (segment,), None)])
+    yield "separators", Scope([Subindex(partition, (segment,), None)])

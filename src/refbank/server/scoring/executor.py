@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from refbank.errors import OverloadedError
 from refbank.protocol.scores import ProbeReply
-from refbank.search import ExactIndex, search_indexes
+from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend
 from refbank.server.scoring.costs import CostEstimates
 from refbank.server.scoring.scheduling import Flow, Forecast
 from refbank.server.scoring.search_pool import PooledSearch, SearchPool
@@ -29,8 +29,8 @@ _UTILIZATION_WINDOW_SECONDS = 1.0
 class ScoringExecutor:
     """Use it from the event loop only."""
 
-    def __init__(self, thread_count: int) -> None:
-        self.thread_count = thread_count
+    def __init__(self, thread_count: int, backend: SearchBackend = CPU_BACKEND) -> None:
+        self.thread_count, self._backend = thread_count, backend
         self._pool, self._costs = SearchPool(thread_count), CostEstimates()
         self._last_estimates: dict[Flow, float] = {}  # a probe does not describe its search
         self._utilization, self._utilization_at = 0.0, time.monotonic()
@@ -99,7 +99,7 @@ class ScoringExecutor:
         search = PooledSearch(flow, estimated_seconds, is_excessive=forecast.is_excessive)
         slice_count = self._count_slices(search, forecast, top_count)
         function = functools.partial(
-            search_indexes,
+            self._backend.search_indexes,
             indexes,
             patches,
             upper_bounds=upper_bounds,

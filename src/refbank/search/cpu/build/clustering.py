@@ -23,7 +23,9 @@ SAMPLE_ROWS_PER_CLUSTER = 48
 # Two clusters share a cell if their centers are within this multiple of the smaller median radius.
 LINK_RATIO = 1.6
 MIN_RADIUS_SAMPLE_ROWS = 8
-BALL_RATIO = 2.5  # A row farther than this many median radii from its cluster's center is a stray.
+BALL_RATIO = (
+    2.5  # A row farther than this many median radii from its cluster's center is an outlier.
+)
 # A cluster is wide if its ball contains this share of the other components' clusters.
 WIDE_FRACTION = 0.005
 DOMINANT_FRACTION = 0.9  # A component with this share of the clusters absorbs all others.
@@ -40,7 +42,7 @@ def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple
     """Return the labels of `training.train_partition`. A cell is a component of linked clusters.
 
     A ball that spans several components must be visited by many queries. Such clusters, and the
-    strays that would widen a ball, all go to one remainder cell.
+    outliers that would widen a ball, all go to one remainder cell.
     """
     cluster_count = min(len(vectors) // MIN_ROWS_PER_CLUSTER, int(2 * len(vectors) ** 0.5))
     sample = sample_rows(vectors, np.arange(len(vectors)), cluster_count * SAMPLE_ROWS_PER_CLUSTER)

@@ -32,7 +32,7 @@ MAX_COMPONENT_RANK = 64
 MAX_PANEL_RESIDUAL_RATIO = 0.8  # A further panel must shrink the squared residual to this share.
 NORMAL_RIDGE = 0.008  # Normals avoid the axes with a variance above this, in squared radii.
 MAX_SEPARATORS_PER_ROW = 0.25  # Keeps the index within the memory budget.
-MAX_STRAY_FRACTION = 0.1
+MAX_OUTLIER_FRACTION = 0.1
 # If separators leave a larger share of the cells, one cell with planes is faster.
 MAX_SEPARATOR_SURVIVAL = 0.2
 SURVIVAL_PROBE_COUNT = 64
@@ -78,7 +78,7 @@ def train_components(
     )
     partition = replace(Partition.encode([model for model, _ in fits]), separators=separators)
     labels, _ = partition.assign_rows(vectors, thread_count)
-    if np.mean(labels == 0) > MAX_STRAY_FRACTION:
+    if np.mean(labels == 0) > MAX_OUTLIER_FRACTION:
         return None
     if _estimate_survival(vectors, labels, separators) > MAX_SEPARATOR_SURVIVAL:
         return None

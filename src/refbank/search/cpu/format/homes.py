@@ -1,8 +1,8 @@
 """Home cells: a shortcut past the scan of all centers, for banks of well-separated clusters.
 
-A cell's clearance is the distance from its center to the nearest row of any other cell. A patch
-guesses its home cell from a short sketch. If its distance to that center plus its nearest distance
-in that cell is below the clearance, the triangle inequality rules out every other cell.
+A cell's exclusion radius is the distance from its center to the nearest row of any other cell.
+A patch guesses its home cell from a short sketch. If its distance to that center plus its nearest
+distance in that cell is below that radius, the triangle inequality rules out every other cell.
 """
 
 from __future__ import annotations
@@ -28,11 +28,13 @@ NO_HOMES = create_struct(
     count=0,
     center_codes=Struct(HOMES.fields["center_codes"], []),
     columns=np.empty(0, np.int64),
-    clearances=np.empty(0, np.float32),
+    exclusion_radii=np.empty(0, np.float32),
 )
 
 
-def encode_homes(centers: Vectors, columns: Indices, clearances: NDArray[np.float64]) -> Struct:
+def encode_homes(
+    centers: Vectors, columns: Indices, exclusion_radii: NDArray[np.float64]
+) -> Struct:
     """Return `layout.HOMES` for at least one cell of at least `SKETCH_AXES` dimensions."""
     blocks = centers[:, : centers.shape[1] & -SKETCH_AXES].reshape(len(centers), -1, SKETCH_AXES)
     return create_struct(
@@ -40,13 +42,13 @@ def encode_homes(centers: Vectors, columns: Indices, clearances: NDArray[np.floa
         count=len(centers),
         center_codes=CenterCodes.encode(blocks.mean(axis=1)).struct,
         columns=columns,
-        clearances=clearances.astype(np.float32),
+        exclusion_radii=exclusion_radii.astype(np.float32),
     )
 
 
 @compile_function
 def guess_homes(search: StructPointer) -> None:
-    """Set each query's `home_column` and `clearance` from the nearest sketch of a center."""
+    """Set each query's `home_column` and `exclusion_radius` from the nearest sketch of a center."""
     workspace, homes, dimension = search.workspace, search.homes, search.dimension
     scores, stride = workspace.center_scores, homes.center_codes.block_count * LEAF_ROWS
     sketches, buffers = workspace.sketches, workspace.center_buffers
@@ -62,4 +64,7 @@ def guess_homes(search: StructPointer) -> None:
         for index in range(count):
             query = workspace.queries[first + index]
             home = find_minimum_index(scores + index * stride, stride)
-            query.home_column, query.clearance = homes.columns[home], homes.clearances[home]
+            query.home_column, query.exclusion_radius = (
+                homes.columns[home],
+                homes.exclusion_radii[home],
+            )

@@ -120,8 +120,8 @@ SEPARATORS = StructType(
     normals=CPointer(uint8),  # [component][cell / 16][width / 4][16][4]
     scales=CPointer(float32),  # [component][cell]; shortens a normal to a length of at most 1
 )
-PART = StructType(
-    "Part",
+SUBINDEX = StructType(
+    "Subindex",
     partition=PARTITION,
     center_codes=CENTER_CODES,
     radii=CPointer(float32),  # per cell; covers every segment and the center's code error
@@ -138,8 +138,8 @@ HOMES = StructType(
     "Homes",
     count=int64,
     center_codes=CENTER_CODES,  # of the sketches of the centers
-    columns=CPointer(int64),  # each home cell's index among the padded cells of all parts
-    clearances=CPointer(float32),
+    columns=CPointer(int64),  # each home cell's index among the padded cells of all subindexes
+    exclusion_radii=CPointer(float32),
 )
 
 Count = TypeVar("Count", int, NDArray[np.int64])

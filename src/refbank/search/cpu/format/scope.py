@@ -1,4 +1,4 @@
-"""The parts that a search covers, prepared once for all searches of the same parts."""
+"""The subindexes that a search covers, prepared once for all searches of the same subindexes."""
 
 from __future__ import annotations
 
@@ -9,42 +9,44 @@ from functools import cached_property
 
 from refbank.search.cpu.build.strata import NormRange
 from refbank.search.cpu.format.homes import NO_HOMES
-from refbank.search.cpu.format.layout import PART
-from refbank.search.cpu.format.part import Part, group_parts
+from refbank.search.cpu.format.layout import SUBINDEX
+from refbank.search.cpu.format.subindex import Subindex, group_subindexes
 from refbank.search.cpu.query.ties import TiedRows
 from refbank.search.cpu.runtime.structs import Struct
 
-_scopes: dict[tuple[int, ...], tuple[list[Scope], list[weakref.ref[Part]]]] = {}
+_scopes: dict[tuple[int, ...], tuple[list[Scope], list[weakref.ref[Subindex]]]] = {}
 
 
 class Scope:
-    """The parts of one stratum. It holds their arrays, but not the parts themselves."""
+    """The subindexes of one stratum. It holds their arrays, but not the subindexes themselves."""
 
-    def __init__(self, parts: Sequence[Part]) -> None:
-        self.partitions = [part.partition for part in parts]
-        self.parts = Struct(PART, [part.record for part in parts])
-        self.column_counts = [part.column_count for part in parts]
+    def __init__(self, subindexes: Sequence[Subindex]) -> None:
+        self.partitions = [subindex.partition for subindex in subindexes]
+        self.subindexes = Struct(SUBINDEX, [subindex.record for subindex in subindexes])
+        self.column_counts = [subindex.column_count for subindex in subindexes]
         self.cell_count = sum(len(partition.cells) for partition in self.partitions)
         self.workspace_sizes = (
             self.partitions[0].width,
             sum(self.column_counts),
-            max(part.plane_column_count for part in parts),
+            max(subindex.plane_column_count for subindex in subindexes),
         )
         self.homes, self.query_count = NO_HOMES, 0
         self.home_lock = threading.Lock()  # held for good by the thread that measures the homes
-        lows, medians, highs = zip(*(part.norm_range for part in parts), strict=True)
+        lows, medians, highs = zip(*(subindex.norm_range for subindex in subindexes), strict=True)
         self.norm_range = NormRange(min(lows), medians[0], max(highs))
-        self._segments = [segment for part in parts for segment in part.segments]
+        self._segments = [segment for subindex in subindexes for segment in subindex.segments]
 
     @cached_property
     def tied_rows(self) -> TiedRows:
         return TiedRows(self._segments)
 
 
-def get_scopes(parts: Sequence[Part]) -> list[Scope]:
-    """Return one scope for each stratum of `parts`. They leave the cache when a part is freed."""
-    key, scopes = tuple(map(id, parts)), _scopes
+def get_scopes(subindexes: Sequence[Subindex]) -> list[Scope]:
+    """Return one scope for each stratum of `subindexes`, cached until one of them is freed."""
+    key, scopes = tuple(map(id, subindexes)), _scopes
     if (entry := scopes.get(key)) is None:
-        references = [weakref.ref(part, lambda _: scopes.pop(key, None)) for part in parts]
-        entry = scopes.setdefault(key, (list(map(Scope, group_parts(parts))), references))
+        references = [
+            weakref.ref(subindex, lambda _: scopes.pop(key, None)) for subindex in subindexes
+        ]
+        entry = scopes.setdefault(key, (list(map(Scope, group_subindexes(subindexes))), references))
     return entry[0]

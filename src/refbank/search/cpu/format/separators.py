@@ -122,10 +122,10 @@ class Separators:
 
 @compile_inline
 def _bound_query(
-    part: StructPointer, component: int, row: StructPointer, codes: Pointer, bounds: Pointer
+    subindex: StructPointer, component: int, row: StructPointer, codes: Pointer, bounds: Pointer
 ) -> None:
     """Write the bounds of one query, given its `CODED_ROW` and its codes."""
-    separators, sites = part.separators, part.separators.center_codes
+    separators, sites = subindex.separators, subindex.separators.center_codes
     error = row.error * ROUND_UP + RELATIVE_MARGIN * np.sqrt(row.term)
     for column in range(0, separators.column_count, BLOCK_CELLS):
         first = component * separators.column_count + column
@@ -135,11 +135,15 @@ def _bound_query(
             normals, BLOCK_CELLS, sites.dimension, (codes,), (row.bias,), upcoming, step
         )
         heights = convert_to_float(products) * load_vector(separators.scales + first, BLOCK_CELLS)
-        gaps = heights * (row.factor / -2) - load_vector(part.supports + first, BLOCK_CELLS) - error
+        gaps = (
+            heights * (row.factor / -2)
+            - load_vector(subindex.supports + first, BLOCK_CELLS)
+            - error
+        )
         # Every reach exceeds this minimum, but the cell does not count as containing the query.
         gaps = select_maximum(gaps, ABSOLUTE_MARGIN / 2)
         store_vector(bounds + column, gaps * gaps)
-    for column in range(separators.column_count, part.center_codes.block_count * LEAF_ROWS):
+    for column in range(separators.column_count, subindex.center_codes.block_count * LEAF_ROWS):
         bounds[column] = INFINITY
 
 
@@ -161,14 +165,18 @@ def _sort_by_counting(
 
 @compile_function
 def bound_cells(
-    search: StructPointer, part: StructPointer, open_count: int, bounds: Pointer
+    search: StructPointer, subindex: StructPointer, open_count: int, bounds: Pointer
 ) -> None:
     """Write lower bounds on the squared distances from the open queries to each cell's rows.
 
     The cell of a query's nearest site gets -1, and that of its nearest robust site 0. Each row of
     `bounds` has `search.column_count` elements.
     """
-    workspace, separators, sites = search.workspace, part.separators, part.separators.center_codes
+    workspace, separators, sites = (
+        search.workspace,
+        subindex.separators,
+        subindex.separators.center_codes,
+    )
     buffers, scores, stride = (
         workspace.center_buffers,
         workspace.plane_scores,
@@ -197,7 +205,11 @@ def bound_cells(
             position = order[first + index]
             component, target = int(components[position]), bounds + position * search.column_count
             _bound_query(
-                part, component, buffers.rows[index], buffers.codes + index * sites.width, target
+                subindex,
+                component,
+                buffers.rows[index],
+                buffers.codes + index * sites.width,
+                target,
             )
             robust_component = find_minimum_index(scores + index * stride, stride)
             cells = separators.component_cells

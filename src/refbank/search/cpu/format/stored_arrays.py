@@ -1,7 +1,7 @@
-"""Stores an index of several parts as one part, which every reader of the format can search.
+"""Stores an index of several subindexes as one, which every reader of the format can search.
 
-The first part keeps its encoding, and all other rows follow in one more cell. A reader that
-knows the `first_` arrays takes the first part from them, and indexes the other rows again.
+The first subindex keeps its encoding, and all other rows follow in one more cell. A reader that
+knows the `first_` arrays takes the first subindex from them, and indexes the other rows again.
 """
 
 from __future__ import annotations
@@ -14,16 +14,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search.cpu.format.centers import CenterCodes
-from refbank.search.cpu.format.part import Part
 from refbank.search.cpu.format.partition import CellModel, Partition
 from refbank.search.cpu.format.segment import Segment, encode_segment
+from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.runtime.structs import allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
 Arrays = dict[str, NDArray[Any]]
 
 _PREFIX = "first_"
-# The first part's array of each name is a prefix of the stored one, with a stored length.
+# The first subindex's array of each name is a prefix of the stored one, with a stored length.
 _SHARED_NAMES = ("vectors", "row_ids", "codes", "boxes", "nibbles", "residuals", "bases")
 _LENGTHS_NAME = _PREFIX + "lengths"
 
@@ -34,9 +34,9 @@ def _join_arrays(first: NDArray[Any], second: NDArray[Any]) -> NDArray[Any]:
     return joined
 
 
-def _append_cell(part: Part, vectors: Vectors, row_ids: VectorIds) -> Part:
-    """Return `part` without its hyperplanes, and with one more cell for the given rows."""
-    partition, (segment,) = part.partition, part.segments
+def _append_cell(subindex: Subindex, vectors: Vectors, row_ids: VectorIds) -> Subindex:
+    """Return `subindex` without its hyperplanes, and with one more cell for the given rows."""
+    partition, (segment,) = subindex.partition, subindex.segments
     added_partition = Partition.encode([CellModel(np.zeros_like(vectors[0]), None, 0, 0)])
     labels = np.zeros(len(vectors), np.int64)
     added = encode_segment(added_partition, vectors, row_ids, labels, labels, 1)
@@ -71,20 +71,20 @@ def _append_cell(part: Part, vectors: Vectors, row_ids: VectorIds) -> Part:
         center_codes=CenterCodes.encode(centers[:, : partition.dimension]),
         separators=None,
     )
-    return Part(partition, (joined,), None)
+    return Subindex(partition, (joined,), None)
 
 
-def pack_arrays(part: Part, vectors: Vectors, row_ids: VectorIds) -> Arrays:
-    """Return the arrays of a part with one segment, and of the rows of all other parts."""
-    first = part.get_arrays()
+def pack_arrays(subindex: Subindex, vectors: Vectors, row_ids: VectorIds) -> Arrays:
+    """Return the arrays of a subindex with one segment, and of the rows of all other subindexes."""
+    first = subindex.get_arrays()
     if len(row_ids) == 0:
         return first
-    arrays = _append_cell(part, vectors, row_ids).get_arrays()
+    arrays = _append_cell(subindex, vectors, row_ids).get_arrays()
     arrays[_LENGTHS_NAME] = np.array([len(first.pop(name)) for name in _SHARED_NAMES])
     return arrays | {_PREFIX + name: array for name, array in first.items()}
 
 
-def unpack_arrays(arrays: Mapping[str, NDArray[Any]]) -> tuple[Part, Vectors, VectorIds]:
+def unpack_arrays(arrays: Mapping[str, NDArray[Any]]) -> tuple[Subindex, Vectors, VectorIds]:
     """Return the arguments of `pack_arrays`, as views of `arrays`."""
     first = dict(arrays)
     if _LENGTHS_NAME in arrays:
@@ -94,4 +94,4 @@ def unpack_arrays(arrays: Mapping[str, NDArray[Any]]) -> tuple[Part, Vectors, Ve
             first[name] = arrays[name][:length]
     others = slice(len(first["row_ids"]), None)
     vectors, row_ids = np.asarray(arrays["vectors"]), np.asarray(arrays["row_ids"])
-    return Part.from_arrays(first), vectors[others], row_ids[others]
+    return Subindex.from_arrays(first), vectors[others], row_ids[others]

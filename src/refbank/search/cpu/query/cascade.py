@@ -59,7 +59,9 @@ from refbank.search.cpu.runtime.structs import Pointer, StructPointer, view_stru
 
 MEMBER_WORDS = BATCH_QUERIES // 64
 MIN_DEFERRED_LEAVES = 256
-MAX_HOME_DISTANCE = 1.5  # In clearances. A farther query has probably guessed the wrong home cell.
+MAX_HOME_DISTANCE = (
+    1.5  # In exclusion radii. A farther query has probably guessed the wrong home cell.
+)
 # A query's errors grow with its distance to a cell's center. Beyond these many cell radii, its
 # score limit is taken relative to that distance, and a nearer point replaces it in box tests.
 FAR_RATIO, MAX_BOX_RATIO = np.float32(3), np.float32(16)
@@ -79,26 +81,26 @@ def _measure_offset(
 
 @compile_function
 def _add_slot(
-    search: StructPointer, part: StructPointer, cell_index: int, tile_row: int, slot_index: int
+    search: StructPointer, subindex: StructPointer, cell_index: int, tile_row: int, slot_index: int
 ) -> bool:
     """Complete a slot from a row of the projection, unless no group is within its reach."""
     workspace = search.workspace
     projection, slot = workspace.projection, workspace.slots[slot_index]
-    cell, width = part.partition.cells[cell_index], part.partition.width
+    cell, width = subindex.partition.cells[cell_index], subindex.partition.width
     row, coordinates = projection.rows[tile_row], projection.coordinates + tile_row * width
-    radius, box_scale = part.row_radii[cell_index], np.float32(1)
+    radius, box_scale = subindex.row_radii[cell_index], np.float32(1)
     slot.squared_norm, slot.norm, slot.cell_radius = 0, row.norm, radius
     if row.norm > MAX_BOX_RATIO * radius:
         box_scale = MAX_BOX_RATIO * radius / row.norm
-        _measure_offset(search, part.partition, cell_index, slot)
+        _measure_offset(search, subindex.partition, cell_index, slot)
     slot.residual_low = row.residual_low * box_scale
     slot.residual_high = row.residual_high * box_scale
     slot.box_scale, slot.box_error = box_scale, row.error * box_scale
     update_box_limit(workspace.queries[slot.query], slot)
     point, mask = workspace.slot_points + slot_index * PANEL_AXES, 0
     store_vector(point, load_vector(coordinates, PANEL_AXES) * box_scale)
-    for segment_index in range(part.segment_count):
-        segment = part.segments[segment_index]
+    for segment_index in range(subindex.segment_count):
+        segment = subindex.segments[segment_index]
         chunk = segment.chunks[cell_index]
         for block_index in range(count_group_blocks(chunk)):
             if mask:
@@ -109,7 +111,7 @@ def _add_slot(
         return False
 
     if row.norm > FAR_RATIO * radius and slot.squared_norm == 0:
-        _measure_offset(search, part.partition, cell_index, slot)
+        _measure_offset(search, subindex.partition, cell_index, slot)
     balance_coordinates(coordinates)
     squared_norm = squared_error = ZERO
     for stage in range(cell.stage_count - 1, -1, -1):
@@ -136,14 +138,14 @@ def _add_slot(
 @compile_in_caller
 def _search_cell(
     search: StructPointer,
-    part: StructPointer,
+    subindex: StructPointer,
     cell_index: int,
     member_count: int,
     round_index: int,
     is_seed_only: bool,
 ) -> None:
     """Search one cell in all segments for the queries in `workspace.members`."""
-    workspace, partition, slot_count = search.workspace, part.partition, int64(0)
+    workspace, partition, slot_count = search.workspace, subindex.partition, int64(0)
     for first in range(0, member_count, TILE_ROWS):
         if poll_cancellation(search):
             return
@@ -155,24 +157,24 @@ def _search_cell(
                     workspace.queries[members[tile_row]],
                     workspace.projection.rows[tile_row],
                 )
-                if row.norm > MAX_HOME_DISTANCE * query.clearance:
-                    query.home_column, query.clearance = -1, 0
+                if row.norm > MAX_HOME_DISTANCE * query.exclusion_radius:
+                    query.home_column, query.exclusion_radius = -1, 0
                     continue
-                query.clearance -= row.norm
+                query.exclusion_radius -= row.norm
             workspace.slots[slot_count].query = members[tile_row]
-            slot_count += _add_slot(search, part, cell_index, tile_row, slot_count)
+            slot_count += _add_slot(search, subindex, cell_index, tile_row, slot_count)
     workspace.counters.projections += member_count
     workspace.counters.slots += slot_count
     if slot_count == 0:
         return
-    for segment_index in range(part.segment_count):
-        segment = part.segments[segment_index]
+    for segment_index in range(subindex.segment_count):
+        segment = subindex.segments[segment_index]
         if segment.chunks[cell_index].leaf_count == 0:
             continue
-        has_planes = segment_index == 0 and cell_index == part.plane_cell
+        has_planes = segment_index == 0 and cell_index == subindex.plane_cell
         if has_planes:
             group_count = 0 if is_seed_only else segment.chunks[cell_index].group_count
-            bound_groups(search, part.planes, group_count, slot_count)
+            bound_groups(search, subindex.planes, group_count, slot_count)
         if round_index != LAST_ROUND and segment_index == 0:
             seed_slots(search, partition, segment, cell_index, slot_count, has_planes)
         if not is_seed_only:
@@ -214,9 +216,9 @@ def _select_cells(
 
 @compile_inline
 def _score_balls(
-    search: StructPointer, part: StructPointer, open_count: int, scores: Pointer
+    search: StructPointer, subindex: StructPointer, open_count: int, scores: Pointer
 ) -> None:
-    """Write the open queries' scores for the part's centers, and raise their `center_error`."""
+    """Write the open queries' scores for the subindex's centers, and raise their `center_error`."""
     workspace, buffers, stride = (
         search.workspace,
         search.workspace.center_buffers,
@@ -225,7 +227,9 @@ def _score_balls(
     for first in range(0, open_count, CENTER_BATCH_ROWS):
         count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
         target = scores + first * stride
-        score_centers(part.center_codes, search.patches, indices, count, buffers, target, stride)
+        score_centers(
+            subindex.center_codes, search.patches, indices, count, buffers, target, stride
+        )
         for index in range(count):
             query = workspace.queries[indices[index]]
             query.center_error = max(query.center_error, buffers.rows[index].error)
@@ -241,14 +245,14 @@ def _score_cells(
     then has its final bound before the last round tests all remaining cells against it.
     """
     workspace, column_count = search.workspace, search.column_count
-    part_scores = workspace.center_scores
-    for part_index in range(search.part_count):
-        part = search.parts[part_index]
-        if part.has_separators:
-            bound_cells(search, part, open_count, part_scores)
+    subindex_scores = workspace.center_scores
+    for subindex_number in range(search.subindex_count):
+        subindex = search.subindexes[subindex_number]
+        if subindex.has_separators:
+            bound_cells(search, subindex, open_count, subindex_scores)
         else:
-            _score_balls(search, part, open_count, part_scores)
-        part_scores = part_scores + part.center_codes.block_count * LEAF_ROWS
+            _score_balls(search, subindex, open_count, subindex_scores)
+        subindex_scores = subindex_scores + subindex.center_codes.block_count * LEAF_ROWS
     for position in range(open_count):
         scores, query_index = (
             workspace.center_scores + position * column_count,
@@ -268,12 +272,12 @@ def _score_cells(
 
 
 @compile_inline
-def _prefetch_cell(part: StructPointer, cell_index: int, next_cell_index: int) -> None:
+def _prefetch_cell(subindex: StructPointer, cell_index: int, next_cell_index: int) -> None:
     """Prefetch what a search of the cell reads first, and the chunks of the cell after it."""
-    partition = part.partition
+    partition = subindex.partition
     prefetch_bytes(partition.cells[next_cell_index], 1)
-    for segment_index in range(part.segment_count):
-        segment = part.segments[segment_index]
+    for segment_index in range(subindex.segment_count):
+        segment = subindex.segments[segment_index]
         chunk = segment.chunks[cell_index]
         prefetch_bytes(segment.chunks[next_cell_index], 64)
         if chunk.leaf_count:
@@ -287,10 +291,10 @@ def _prefetch_cell(part: StructPointer, cell_index: int, next_cell_index: int) -
 
 
 @compile_inline
-def _is_large_cell(part: StructPointer, cell_index: int) -> bool:
-    leaf_count = part.segments[0].chunks[cell_index].leaf_count
+def _is_large_cell(subindex: StructPointer, cell_index: int) -> bool:
+    leaf_count = subindex.segments[0].chunks[cell_index].leaf_count
     return bool(
-        part.partition.cells[cell_index].stage_count > 1 and leaf_count >= MIN_DEFERRED_LEAVES
+        subindex.partition.cells[cell_index].stage_count > 1 and leaf_count >= MIN_DEFERRED_LEAVES
     )
 
 
@@ -303,9 +307,9 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
         search.is_seed_only != 0 or search.sufficient_distance > 0,
     )
     may_defer = round_index == NEAREST_ROUND and not is_partial
-    for part_index in range(search.part_count):
-        part, active_count = search.parts[part_index], 0
-        partition = part.partition
+    for subindex_number in range(search.subindex_count):
+        subindex, active_count = search.subindexes[subindex_number], 0
+        partition = subindex.partition
         for cell_index in range(partition.cell_count):
             if _has_members(members + cell_index * MEMBER_WORDS):
                 active_cells[active_count] = cell_index
@@ -315,10 +319,12 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
             words = members + cell_index * MEMBER_WORDS
             # A cell that a later round reads mostly in full is only seeded, so both share one read.
             # With separators, that is the last round; otherwise, the containing round.
-            later_words = words + (0 if part.has_separators else search.column_count * MEMBER_WORDS)
+            later_words = words + (
+                0 if subindex.has_separators else search.column_count * MEMBER_WORDS
+            )
             is_deferred = (
                 may_defer
-                and (part.has_separators != 0 or _is_large_cell(part, cell_index))
+                and (subindex.has_separators != 0 or _is_large_cell(subindex, cell_index))
                 and _has_members(later_words)
             )
             for word_index in range(word_count):
@@ -339,16 +345,16 @@ def _search_cells(search: StructPointer, members: Pointer, round_index: int) -> 
                 prefetch_bytes(patch, 4 * search.dimension)
             upcoming = active_cells[min(position + 1, active_count - 1)]
             workspace.projection.upcoming_basis_start = partition.cells[upcoming].basis_start
-            _prefetch_cell(part, upcoming, active_cells[min(position + 2, active_count - 1)])
+            _prefetch_cell(subindex, upcoming, active_cells[min(position + 2, active_count - 1)])
             _search_cell(
                 search,
-                part,
+                subindex,
                 cell_index,
                 member_count,
                 round_index,
                 is_deferred or search.is_seed_only != 0,
             )
-        members = members + part.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
+        members = members + subindex.center_codes.block_count * LEAF_ROWS * MEMBER_WORDS
 
 
 @compile_in_caller
@@ -372,14 +378,14 @@ def search_batch(argument: Any) -> None:
     search = view_struct(argument, SEARCH)
     workspace, column = search.workspace, 0
     workspace.queries = search.queries
-    for part_index in range(search.part_count):
-        part = search.parts[part_index]
-        for start in range(0, part.center_codes.block_count * LEAF_ROWS, LEAF_ROWS):
-            store_vector(workspace.radii + column, load_vector(part.radii + start, LEAF_ROWS))
+    for subindex_number in range(search.subindex_count):
+        subindex = search.subindexes[subindex_number]
+        for start in range(0, subindex.center_codes.block_count * LEAF_ROWS, LEAF_ROWS):
+            store_vector(workspace.radii + column, load_vector(subindex.radii + start, LEAF_ROWS))
             column += LEAF_ROWS
     for index in range(search.patch_count):
         query = workspace.queries[index]
-        query.center_error = query.clearance = 0
+        query.center_error = query.exclusion_radius = 0
         update_bound(search, query)
     members, open_count = workspace.cell_members, int64(0)
     if search.homes.count:
@@ -389,6 +395,6 @@ def search_batch(argument: Any) -> None:
         _search_cells(search, members, int64(HOME_ROUND))
     for index in range(search.patch_count):
         workspace.open_queries[open_count] = index
-        open_count += workspace.queries[index].bound >= workspace.queries[index].clearance
+        open_count += workspace.queries[index].bound >= workspace.queries[index].exclusion_radius
     if open_count:
         _search_other_cells(search, open_count)

@@ -32,9 +32,9 @@ MIN_THREAD_QUERIES = 16
 MAX_INTERLEAVED_CELLS = 8
 MIN_VERDICT_QUERIES = 8
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
-HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the clearances.
-# In typical radii. A smaller clearance settles few patches, and a larger one is slow to measure.
-MIN_CLEARANCE, MAX_CLEARANCE = 1.25, 2.0
+HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the exclusion radii.
+# Exclusion radius / typical radius. A smaller one settles few patches; a larger is slow to measure.
+MIN_EXCLUSION_RATIO, MAX_EXCLUSION_RATIO = 1.25, 2.0
 
 _NEW_QUERY = QUERY.allocate(1)
 _NEW_QUERY[["distance", "row_id", "excluded_row_id", "home_column"]] = np.inf, -1, -1, -1
@@ -121,8 +121,8 @@ class Search:
             create_struct(
                 SEARCH,
                 workspace=workspace,
-                part_count=len(scope.partitions),
-                parts=scope.parts,
+                subindex_count=len(scope.partitions),
+                subindexes=scope.subindexes,
                 homes=homes,
                 column_count=sum(scope.column_counts),
                 dimension=self._patches.shape[1],
@@ -203,10 +203,10 @@ def measure_homes(scope: Scope) -> None:
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
     search = Search([scope], centers, 1, Cancellation())
-    search.queries["distance"] = MAX_CLEARANCE * np.minimum(radii, np.quantile(radii, 0.9))
+    search.queries["distance"] = MAX_EXCLUSION_RATIO * np.minimum(radii, np.quantile(radii, 0.9))
     search.queries["home_column"] = columns
     search._search_scope(scope, None)
-    clearances = search.queries["distance"]
-    is_home = clearances > MIN_CLEARANCE * radii
+    exclusion_radii = search.queries["distance"]
+    is_home = exclusion_radii > MIN_EXCLUSION_RATIO * radii
     if is_home.mean() >= 0.5:
-        scope.homes = encode_homes(centers[is_home], columns[is_home], clearances[is_home])
+        scope.homes = encode_homes(centers[is_home], columns[is_home], exclusion_radii[is_home])

@@ -21,9 +21,9 @@ from refbank.search.cpu.format.layout import (
     LEAF_ROWS,
     MAX_STAGE_COUNT,
     PANEL_AXES,
-    PART,
     RESIDUAL,
     SKETCH_AXES,
+    SUBINDEX,
     get_stage_axes,
 )
 from refbank.search.cpu.format.projection import PROJECTION, allocate_projection
@@ -53,7 +53,7 @@ QUERY = StructType(
     bound=float32,  # `distance` rounded up; NaN once the query needs no more work
     center_error=float32,
     home_column=int32,  # a cell that only the home round searches, or -1
-    clearance=float32,  # of the home cell; from the query itself once it has been projected
+    exclusion_radius=float32,  # of the home cell; from the query itself once it has been projected
 )
 # A query projected into the current cell.
 SLOT = StructType(
@@ -102,9 +102,9 @@ WORKSPACE = StructType(
     counters=COUNTERS,
     queries=QUERY,  # those of the current search
     center_buffers=CENTER_BUFFERS,
-    center_scores=CPointer(float32),  # [query][cell of any part]
-    radii=CPointer(float32),  # [cell of any part]
-    # Bits [round parity][cell of any part][query / 64], all clear between searches.
+    center_scores=CPointer(float32),  # [query][cell of any subindex]
+    radii=CPointer(float32),  # [cell of any subindex]
+    # Bits [round parity][cell of any subindex][query / 64], all clear between searches.
     cell_members=CPointer(int64),
     active_cells=CPointer(int64),
     members=CPointer(int64),
@@ -138,10 +138,10 @@ WORKSPACE = StructType(
 SEARCH = StructType(
     "Search",
     workspace=WORKSPACE,
-    part_count=int64,
-    parts=PART,
+    subindex_count=int64,
+    subindexes=SUBINDEX,
     homes=HOMES,
-    column_count=int64,  # cells of all parts, each part padded to a multiple of 64
+    column_count=int64,  # cells of all subindexes, each subindex padded to a multiple of 64
     dimension=int64,
     patches=CPointer(float32),
     patch_count=int64,

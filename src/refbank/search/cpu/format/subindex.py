@@ -30,9 +30,9 @@ from refbank.search.cpu.format.separators import Separators
 from refbank.search.cpu.runtime.structs import Struct, allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
-# Each later segment or part is this many times smaller than its predecessor, or is merged with it.
+# A segment or subindex is this many times smaller than its predecessor, or is merged with it.
 SIZE_RATIO = 4
-MAX_STRAY_ROWS = 4096
+MAX_OUTLIER_ROWS = 4096
 _RECORD_DTYPES = {
     "cells": CELL.record_dtype,
     "chunks": CHUNK.record_dtype,
@@ -42,7 +42,7 @@ _RECORD_DTYPES = {
 
 
 @dataclass(frozen=True, eq=False)
-class Part:
+class Subindex:
     """The first segment holds the rows that the partition was trained on."""
 
     partition: Partition
@@ -57,7 +57,7 @@ class Part:
         thread_count: int,
         query_count: float = np.inf,
         query_sample: Vectors | None = None,
-    ) -> Part:
+    ) -> Subindex:
         """Train a partition on at least one row, and encode the rows."""
         partition, labels, clusters = train_partition(
             vectors, query_count, thread_count, query_sample
@@ -71,7 +71,7 @@ class Part:
         )
 
     @classmethod
-    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Part:
+    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Subindex:
         """Wrap the result of `get_arrays` without copying it."""
 
         def load(owner_type: Any, prefix: str) -> Any:
@@ -98,7 +98,7 @@ class Part:
         return cls(load(Partition, ""), (load(Segment, ""),), planes)
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
-        """Return read-only arrays of plain dtypes for a part with one segment."""
+        """Return read-only arrays of plain dtypes for a subindex with one segment."""
         (segment,) = self.segments
         owners: list[tuple[str, Any]] = [("", segment), ("", self.partition)]
         owners.append(("center_", self.partition.center_codes))
@@ -138,7 +138,7 @@ class Part:
 
     @cached_property
     def record(self) -> dict[str, Any]:
-        """The fields of `layout.PART`."""
+        """The fields of `layout.SUBINDEX`."""
         center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
         row_radii = np.max([segment.radii for segment in self.segments], axis=0)
@@ -161,8 +161,8 @@ class Part:
 
     def add_rows(
         self, vectors: Vectors, row_ids: VectorIds, thread_count: int
-    ) -> tuple[Part, Vectors, VectorIds]:
-        """Return the part with the rows that fit its cells, and the rows that need other cells.
+    ) -> tuple[Subindex, Vectors, VectorIds]:
+        """Return the subindex with the rows that fit its cells, and the rows that need other cells.
 
         The new last segment absorbs smaller added segments, whose rows may be returned too.
         """
@@ -175,7 +175,7 @@ class Part:
             vectors, row_ids = collect_rows([segment], vectors, row_ids)
         # The widest cell accepts nearly any row. If it more than doubles, they are new clusters.
         trained_count = segments[0].chunks["leaf_count"][0] * LEAF_ROWS
-        if np.count_nonzero(labels == 0) > max(trained_count, MAX_STRAY_ROWS):
+        if np.count_nonzero(labels == 0) > max(trained_count, MAX_OUTLIER_ROWS):
             fits &= labels != 0
         if fits.any():
             kept = slice(None) if fits.all() else fits
@@ -184,16 +184,16 @@ class Part:
         return replace(self, segments=tuple(segments)), vectors[~fits], row_ids[~fits]
 
 
-def group_parts(parts: Sequence[Part]) -> list[list[Part]]:
-    """Return the parts of each stratum, in their given order."""
-    strata: list[list[Part]] = []
-    for part in parts:
+def group_subindexes(subindexes: Sequence[Subindex]) -> list[list[Subindex]]:
+    """Return the subindexes of each stratum, in their given order."""
+    strata: list[list[Subindex]] = []
+    for subindex in subindexes:
         for stratum in strata:
-            if stratum[0].norm_range.accept_norms(part.norm_range.median):
-                stratum.append(part)
+            if stratum[0].norm_range.accept_norms(subindex.norm_range.median):
+                stratum.append(subindex)
                 break
         else:
-            strata.append([part])
+            strata.append([subindex])
     return strata
 
 

@@ -26,6 +26,8 @@ def _print_credentials(credentials: Sequence[Credential]) -> None:
             "Credential": lambda c: c.credential_id,
             "Role": lambda c: c.role,
             "Subject": lambda c: c.subject,
+            "Part types": lambda c: ",".join(c.part_types or ["all"]),
+            "May replicate": lambda c: c.may_replicate or c.role == "admin",
             "Revoked": lambda c: c.revoked,
         },
         credentials,
@@ -38,6 +40,15 @@ def create_credential(
     role: Annotated[
         Literal["station", "reader", "admin"], typer.Option(help="What the credential permits.")
     ] = "station",
+    part_types: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--part-type", help="Limit it to this part type; repeatable.", show_default="all"
+        ),
+    ] = None,
+    may_replicate: Annotated[
+        bool, typer.Option("--may-replicate", help="Let it hold replicas, to score at the station.")
+    ] = False,
     site: Annotated[
         str | None, typer.Option(help="The station's plant, whose nodes it prefers.")
     ] = None,
@@ -55,11 +66,16 @@ def create_credential(
         if path.exists():
             raise ConflictError(f"{path} exists; choose another --output-directory")
     with open_client(config) as client:
-        members = [node.member for node in client.get_status().nodes]
+        status = client.get_status()
+        members = [node.member for node in status.nodes]
+        for name in sorted({*(part_types or ())} - {p.part_type.name for p in status.part_types}):
+            typer.echo(f"Note: part_type={name!r} does not exist yet.", err=True)
         if site is not None and site not in (sites := sorted({m.site for m in members})):
             raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
         create_directory(directory.absolute())
-        issued = client.create_credential(role, subject)
+        issued = client.create_credential(
+            role, subject, part_types=part_types or None, may_replicate=may_replicate
+        )
     ca_certificate = read_config_file(config, ClientConfig).ca_certificate
     if ca_certificate is not None:
         write_file_atomically(certificate_path, ca_certificate.read_bytes())

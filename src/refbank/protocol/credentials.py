@@ -1,44 +1,172 @@
-"""Bearer tokens, signed with the cluster secret so that any node verifies them offline."""
+"""Bearer tokens, which any node verifies offline, and the rights that they carry.
+
+    rb2~ROLE~SUBJECT~CREDENTIAL_ID~CLAIMS.SIGNATURE.PROOF
+    rb1~ROLE~SUBJECT~CREDENTIAL_ID~HMAC                      (release 0.2.0)
+
+CLAIMS is base64url JSON, and SIGNATURE covers all that precedes it. PROOF is a random value whose
+digest is among the claims. Without it, the token is a *scoring token*, which permits only scoring.
+"""
 
 from __future__ import annotations
 
+import base64
 import functools
 import hmac
 import secrets
+from collections.abc import Collection
+
+import msgspec
+from blake3 import blake3
 
 from refbank.errors import AuthenticationError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, IssuedCredential, Role
+from refbank.protocol.signatures import SigningKey, verify_signature
 
-_TOKEN_FORMAT = "rb1"
-_ROLES: dict[str, Role] = {role: role for role in ("admin", "station", "reader", "node")}
+_FORMAT, _LEGACY_FORMAT = "rb2", "rb1"
+INVALID_TOKEN_MESSAGE = "the bearer token is missing or was not issued by this cluster"
 
 
-def _sign_claims(cluster_secret: str, claims: str) -> bytes:
-    return hmac.digest(cluster_secret.encode(), claims.encode(), "sha256").hex().encode()
+class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    public_key: str  # the issuer's; the token's holder verifies heads with it
+    proof_digest: str
+    part_types: tuple[str, ...] | None = None
+    may_replicate: bool = False
+
+
+def may_access_part_type(credential: Credential, part_type: str) -> bool:
+    return credential.part_types is None or part_type in credential.part_types
+
+
+def may_hold_replica(credential: Credential, part_type: str) -> bool:
+    """Return whether `credential` may download the rows and search indexes of `part_type`."""
+    has_right = credential.may_replicate or credential.role not in ("station", "reader")
+    return has_right and may_access_part_type(credential, part_type)
+
+
+def check_part_type_access(credential: Credential, part_type: str) -> None:
+    if not may_access_part_type(credential, part_type):
+        raise AuthenticationError(
+            f"the credential of {credential.subject!r} is limited to "
+            f"part_types={list(credential.part_types or ())}; it may not use "
+            f"part_type={part_type!r:.80}"
+        )
+
+
+def check_replica_right(credential: Credential, part_type: str) -> None:
+    check_part_type_access(credential, part_type)
+    if not may_hold_replica(credential, part_type):
+        raise AuthenticationError(
+            f"the credential of {credential.subject!r} may not hold a replica of "
+            f"part_type={part_type!r}; issue one with `refbank credential create --may-replicate`"
+        )
+
+
+def create_credential(
+    role: Role, subject: str, part_types: Collection[str] | None = None, may_replicate: bool = False
+) -> Credential:
+    if part_types is not None:
+        part_types = tuple(sorted({validate_name(name, "part_types") for name in part_types}))
+    return Credential(
+        credential_id=secrets.token_hex(8),
+        role=role,
+        subject=validate_name(subject, "subject"),
+        part_types=part_types,
+        may_replicate=may_replicate,
+    )
+
+
+def _compute_digest(text: str) -> str:
+    return blake3(text.encode()).hexdigest(16)
+
+
+def _format_prefix(token_format: str, credential: Credential) -> str:
+    return f"{token_format}~{credential.role}~{credential.subject}~{credential.credential_id}"
+
+
+def sign_token(key: SigningKey, credential: Credential) -> str:
+    proof = secrets.token_hex(16)
+    claims = Claims(
+        public_key=key.public_key,
+        proof_digest=_compute_digest(proof),
+        part_types=credential.part_types,
+        may_replicate=credential.may_replicate,
+    )
+    encoded = base64.urlsafe_b64encode(msgspec.json.encode(claims)).decode().rstrip("=")
+    signed = f"{_format_prefix(_FORMAT, credential)}~{encoded}"
+    return f"{signed}.{key.sign_message('token', signed.encode())}.{proof}"
+
+
+def sign_legacy_token(cluster_secret: str, credential: Credential) -> str:
+    """Return the token that release 0.2.0 issues and accepts. It has no room for rights."""
+    signed = _format_prefix(_LEGACY_FORMAT, credential)
+    return f"{signed}~{hmac.digest(cluster_secret.encode(), signed.encode(), 'sha256').hex()}"
 
 
 def issue_credential(cluster_secret: str, role: Role, subject: str) -> IssuedCredential:
-    credential = Credential(
-        credential_id=secrets.token_hex(8), role=role, subject=validate_name(subject, "subject")
+    credential = create_credential(role, subject)
+    return IssuedCredential(
+        credential=credential, token=sign_legacy_token(cluster_secret, credential)
     )
-    claims = f"{_TOKEN_FORMAT}~{role}~{subject}~{credential.credential_id}"
-    token = f"{claims}~{_sign_claims(cluster_secret, claims).decode()}"
-    return IssuedCredential(credential=credential, token=token)
 
 
-@functools.lru_cache(maxsize=16_384)
-def verify_token(cluster_secret: str, token: str) -> Credential:
-    """Return the credential in `token`. The caller checks the revocation list."""
-    claims, _, signature = token.rpartition("~")
-    if not token.isascii() or not hmac.compare_digest(
-        signature.encode(), _sign_claims(cluster_secret, claims)
-    ):
-        raise AuthenticationError("the bearer token is missing or was not issued by this cluster")
-    return read_claims(token)
+def is_legacy_token(token: str) -> bool:
+    return token.startswith(_LEGACY_FORMAT + "~")
+
+
+def _parse_token(token: str) -> tuple[Credential, Claims | None]:
+    try:
+        token_format, role, subject, credential_id, rest = token.split("~")
+        fields: dict[str, object] = {"role": role, "subject": subject}
+        claims = None
+        if token_format != _LEGACY_FORMAT:
+            encoded = base64.urlsafe_b64decode(rest.partition(".")[0] + "==")
+            claims = msgspec.json.decode(encoded, type=Claims)
+            fields |= {"part_types": claims.part_types, "may_replicate": claims.may_replicate}
+        return msgspec.convert(fields | {"credential_id": credential_id}, Credential), claims
+    except (ValueError, RecursionError, msgspec.MsgspecError) as error:
+        raise AuthenticationError(INVALID_TOKEN_MESSAGE) from error
 
 
 def read_claims(token: str) -> Credential:
-    """Return the credential in a token that the cluster accepts. Nothing is verified here."""
-    _, role, subject, credential_id, _ = token.split("~")
-    return Credential(credential_id=credential_id, role=_ROLES[role], subject=subject)
+    """Return the credential that `token` names, with its rights. Nothing is verified here."""
+    return _parse_token(token)[0]
+
+
+def read_public_key(token: str) -> str | None:
+    """Return the public key of the token's issuer, or None for a token of release 0.2.0."""
+    claims = _parse_token(token)[1]
+    return None if claims is None else claims.public_key
+
+
+def verify_token(public_keys: Collection[str], token: str) -> Credential:
+    """Return the credential in a token that one of `public_keys` has signed."""
+    credential, claims = _parse_token(token)
+    signed, _, proof = token.rpartition(".")
+    signed, _, signature = signed.rpartition(".")
+    if not (
+        claims is not None
+        and token.isascii()
+        and claims.public_key in public_keys
+        and verify_signature(claims.public_key, "token", signed.encode(), signature)
+        and hmac.compare_digest(_compute_digest(proof), claims.proof_digest)
+    ):
+        raise AuthenticationError(INVALID_TOKEN_MESSAGE)
+    return credential
+
+
+def verify_legacy_token(cluster_secret: str, token: str) -> Credential:
+    credential = read_claims(token)
+    if not token.isascii() or not hmac.compare_digest(
+        token, sign_legacy_token(cluster_secret, credential)
+    ):
+        raise AuthenticationError(INVALID_TOKEN_MESSAGE)
+    return credential
+
+
+@functools.lru_cache(maxsize=16_384)
+def verify_cluster_token(cluster_secret: str, token: str) -> Credential:
+    """Return the credential in `token`. The caller checks the revocation list."""
+    if is_legacy_token(token):
+        return verify_legacy_token(cluster_secret, token)
+    return verify_token([SigningKey(cluster_secret).public_key], token)

@@ -7,11 +7,19 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from refbank.protocol.limits import MAX_CAPACITY, MAX_SHARD_COUNT, MAX_TEXT_LENGTH
+from refbank.protocol.limits import (
+    MAX_CAPACITY,
+    MAX_CREDENTIAL_PART_TYPE_COUNT,
+    MAX_SHARD_COUNT,
+    MAX_TEXT_LENGTH,
+)
 from refbank.vectors import MAX_DIMENSION
 
 Text = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
+PartTypeNames = Annotated[
+    tuple[str, ...], Meta(min_length=1, max_length=MAX_CREDENTIAL_PART_TYPE_COUNT)
+]
 Role = Literal["admin", "station", "reader", "node"]
 
 GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
@@ -96,9 +104,13 @@ class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     reason: Text
 
 
-class CredentialRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class CredentialRequest(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     role: Literal["admin", "station", "reader"]
     subject: str  # the station ID, or a person's or program's name
+    part_types: PartTypeNames | None = None  # None: all
+    may_replicate: bool = False
 
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):
@@ -106,6 +118,8 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
     role: Role
     subject: str
     revoked: bool = False
+    part_types: tuple[str, ...] | None = None  # the only ones that it may use; None: all
+    may_replicate: bool = False  # it may hold replicas of their banks, as any administrator may
 
 
 class IssuedCredential(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection
 from typing import Literal
 
 from refbank.client.calls.base import BaseCalls, create_message
@@ -81,10 +82,22 @@ class AdministrationCalls(BaseCalls):
         role: Literal["admin", "station", "reader"],
         subject: str,
         *,
+        part_types: Collection[str] | None = None,
+        may_replicate: bool = False,
         timeout_seconds: float = TIMEOUT,
     ) -> IssuedCredential:
-        """Issue a token. For the role "station", `subject` is the only ID it contributes as."""
-        message = create_message(CredentialRequest, role=role, subject=subject)
+        """Issue a token. For the role "station", `subject` is the only ID it contributes as.
+
+        `part_types` limits a station's or reader's token to those, which need not exist yet.
+        `may_replicate` lets it hold replicas of their banks, and so read every row.
+        """
+        message = create_message(
+            CredentialRequest,
+            role=role,
+            subject=subject,
+            part_types=part_types,
+            may_replicate=may_replicate,
+        )
         return await self._request(
             "POST", "/v1/credentials", IssuedCredential, timeout_seconds, message=message
         )

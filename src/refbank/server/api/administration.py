@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.credentials import may_access_part_type
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
     GROUP_URLS_HEADER,
@@ -17,6 +18,7 @@ from refbank.protocol.messages import (
     PartTypeRequest,
     PartTypeSettings,
 )
+from refbank.server.api.authorization import filter_status
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -61,9 +63,10 @@ class AdministrationApi:
             Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
         ]
 
-    async def list_part_types(self, _: web.Request) -> web.Response:
-        part_types = self._node.catalog.part_types
-        return create_json_response([part_types[name] for name in sorted(part_types)])
+    async def list_part_types(self, request: web.Request) -> web.Response:
+        part_types, credential = self._node.catalog.part_types, request[CREDENTIAL_KEY]
+        names = [name for name in sorted(part_types) if may_access_part_type(credential, name)]
+        return create_json_response([part_types[name] for name in names])
 
     async def get_part_type(self, request: web.Request) -> web.Response:
         name = request.match_info["part_type"]
@@ -98,7 +101,8 @@ class AdministrationApi:
             with contextlib.suppress(UnavailableError):
                 voters = node.peers.list_admitted(node.catalog.list_voters())
                 return await forward_request(node, request, voters, memoryview(b""))
-        return create_json_response(await node.reporter.create_status())
+        status = await node.reporter.create_status()
+        return create_json_response(filter_status(status, request[CREDENTIAL_KEY]))
 
     async def list_credentials(self, _: web.Request) -> web.Response:
         return create_json_response(await administration.list_credentials(self._coordinator))

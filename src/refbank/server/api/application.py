@@ -11,18 +11,18 @@ from typing import cast
 from aiohttp import BasicAuth, web
 
 from refbank.errors import (
-    AuthenticationError,
     NotFoundError,
     RefbankError,
     ReviewError,
     UnavailableError,
 )
-from refbank.protocol.credentials import verify_token
+from refbank.protocol.credentials import verify_cluster_token
 from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
+from refbank.server.api.authorization import authorize_call
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
@@ -66,7 +66,7 @@ def _authenticate_request(node: Node, request: web.Request) -> Credential:
     if scheme.lower() == "basic" and request.method == "GET":
         with contextlib.suppress(ValueError):
             token = BasicAuth.decode(header).password
-    credential = verify_token(node.cluster_secret, token.strip())
+    credential = verify_cluster_token(node.cluster_secret, token.strip())
     node.check_revocation(credential)
     connection = cast(Connection, request.protocol)
     connection.set_credential(credential)
@@ -103,10 +103,7 @@ async def _list_members_in_scope(
 def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         credential = request[CREDENTIAL_KEY] = _authenticate_request(node, request)
-        if credential.role not in endpoint.roles:
-            raise AuthenticationError(
-                f"role={credential.role!r} may not call {endpoint.method} {endpoint.path}"
-            )
+        authorize_call(credential, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
         if endpoint.roles != NODES:
             check_body_size(request, endpoint.max_body_bytes)

@@ -16,6 +16,7 @@ from aiohttp import web
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.call_options import CallOptions, Extension
+from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.frames import (
     EXTENSION_SEPARATOR,
     FRAME_VERSION,
@@ -176,6 +177,8 @@ class _Session:
     async def _answer_probe(self, part_type: str | None, options: CallOptions) -> ProbeReply:
         assert options.caller is not None
         name = part_type or self._last_part_type
+        if name:
+            check_part_type_access(self._credential, name)
         known_name = name if name in self._node.catalog.part_types else ""
         flow = Flow(options.caller.credential_id, options.priority, known_name)
         request_count = self._open_requests.count_competitors(self._credential.credential_id)
@@ -196,6 +199,7 @@ class _Session:
                     raise CallAbandonedError
                 if extension.caller is not None:
                     self._reservation.transfer_bytes(extension.caller.credential_id)
+                check_part_type_access(self._credential, request.part_type)
                 self._last_part_type = request.part_type
                 self._deadline.set_time(options.deadline)
                 self._stream.on_cancellation = self._deadline.expire

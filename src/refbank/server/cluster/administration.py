@@ -7,8 +7,8 @@ from collections import Counter
 
 import msgspec
 
-from refbank.errors import ConflictError, NotFoundError
-from refbank.protocol.credentials import issue_credential
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.protocol import credentials
 from refbank.protocol.layout_rules import check_new_name, choose_group
 from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import (
@@ -19,6 +19,7 @@ from refbank.protocol.messages import (
     PartTypeRequest,
     PartTypeSettings,
 )
+from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
@@ -85,7 +86,18 @@ async def configure_part_type(
 async def create_credential(
     coordinator: Coordinator, cluster_secret: str, request: CredentialRequest
 ) -> IssuedCredential:
-    issued = issue_credential(cluster_secret, request.role, request.subject)
+    if request.role == "admin" and request.part_types is not None:
+        raise InvalidInputError(
+            f"part_types={list(request.part_types)} cannot limit role='admin', which may issue any "
+            "credential; use the role 'station' or 'reader'"
+        )
+    credential = credentials.create_credential(
+        request.role, request.subject, request.part_types, request.may_replicate
+    )
+    token = credentials.sign_legacy_token(cluster_secret, credential)
+    if request.part_types is not None or request.may_replicate:
+        token = credentials.sign_token(SigningKey(cluster_secret), credential)
+    issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
     while True:

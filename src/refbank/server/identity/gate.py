@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import AuthenticationError, ConflictError, RefbankError, UnavailableError
-from refbank.protocol.credentials import verify_token
+from refbank.protocol.credentials import verify_cluster_token
 from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
 from refbank.protocol.messages import Member
 from refbank.server.api.error_responses import create_error_response
@@ -112,7 +112,7 @@ class Gate:
     async def _answer_request(self, request: web.Request) -> web.Response:
         try:
             token = request.headers.get("Authorization", "").partition(" ")[2]
-            is_node = verify_token(self._config.read_secret(), token.strip()).role == "node"
+            is_node = verify_cluster_token(self._config.read_secret(), token.strip()).role == "node"
         except AuthenticationError:
             return create_error_response(UnavailableError("the node is not ready"))
         try:

@@ -1,0 +1,58 @@
+"""Signed heads. A subscriber verifies one with the public key in its own token.
+
+The head names its manifest's digest, and the manifest those of all other blobs, so any node may
+serve them.
+"""
+
+from __future__ import annotations
+
+import msgspec
+
+from refbank.errors import AuthenticationError, UnavailableError
+from refbank.protocol.credentials import read_public_key
+from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.messages import PartType
+from refbank.protocol.signatures import SigningKey, verify_signature
+
+
+class HeadStatement(msgspec.Struct, frozen=True, kw_only=True):
+    """A version that `cluster` has committed. A newer one may exist."""
+
+    cluster: ClusterIdentity | None
+    part_type: PartType
+    version: int  # 0 before the first version
+    digest: str  # of the manifest; empty before the first version
+
+
+class SignedHead(msgspec.Struct, frozen=True, kw_only=True):
+    statement: str  # a HeadStatement as JSON
+    signature: str
+
+
+def sign_head(key: SigningKey, statement: HeadStatement) -> SignedHead:
+    encoded = msgspec.json.encode(statement)
+    return SignedHead(statement=encoded.decode(), signature=key.sign_message("head", encoded))
+
+
+def read_head_key(token: str) -> str:
+    """Return the public key with which the holder of `token` verifies heads."""
+    if (public_key := read_public_key(token)) is None:
+        raise AuthenticationError(
+            "a token of release 0.2.0 holds no key to verify a replica's versions; issue one with "
+            "`refbank credential create --may-replicate`"
+        )
+    return public_key
+
+
+def verify_head(public_key: str, part_type: str, head: SignedHead) -> HeadStatement:
+    """Return the statement. After UnavailableError, ask another node."""
+    if not verify_signature(public_key, "head", head.statement.encode(), head.signature):
+        raise UnavailableError(
+            f"the head of part_type={part_type!r} is not signed by the issuer of this token"
+        )
+    statement = msgspec.json.decode(head.statement, type=HeadStatement)
+    if statement.part_type.name != part_type:
+        raise UnavailableError(
+            f"expected the head of part_type={part_type!r}, not of {statement.part_type.name!r}"
+        )
+    return statement

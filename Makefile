@@ -40,7 +40,7 @@ test-alerts:
 	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
 
-# Compiling the kernels under emulation takes ten minutes for each CPU; use `make -j4 test-arm`.
+# Each emulated CPU takes over an hour, so use `make -j4 test-arm`.
 ARM_DIRECTORY ?= .tools/arm
 ARM_CPUS := neoverse-n1 neoverse-v1 neoverse-n2 neoverse-v2
 # The other search tests start Python processes, which the emulator does not follow.

@@ -30,7 +30,10 @@ def hold_upload(client, rows, station_id, **options):
     return caught.value.contribution_id
 
 
-def test_approved_upload_is_not_screened_after_two_restores_with_new_secrets(tmp_path, create_rows):
+@pytest.mark.parametrize("backup_names", [("backup-0", "backup-1"), ("backup-0", "backup-0")])
+def test_approved_upload_is_not_screened_after_two_restores_with_new_secrets(
+    tmp_path, create_rows, backup_names
+):
     rows, patches = 1000 * create_rows(100, 1), 10**6 * create_rows(100, 2)
     options = {"station_id": "camera", "state_directory": tmp_path / "station"}
     with LocalCluster(tmp_path / "cluster-0", 1) as cluster:
@@ -44,10 +47,10 @@ def test_approved_upload_is_not_screened_after_two_restores_with_new_secrets(tmp
             (held,) = client.list_held_contributions("door")
             client.wait_until_published(client.approve_contribution("door", held.contribution_id))
             assert len(station.sync_contributions()) == 1
-    for index in (1, 2):
+    for index, backup_name in enumerate(backup_names, 1):
         with LocalCluster(tmp_path / f"cluster-{index}", 1) as cluster:
             config = ("--config", cluster.client_config_path)
-            run_command("restore", tmp_path / f"backup-{index - 1}", *config)
+            run_command("restore", tmp_path / backup_name, *config)
             run_command("backup", tmp_path / f"backup-{index}", *config)
             admin = cluster.create_client()
             clients = {

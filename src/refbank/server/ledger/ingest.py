@@ -166,7 +166,8 @@ class Ingest:
             digest=upload.digest,
             row_count=upload.row_count,
             acknowledged_at=time.time(),
-            signature=self._signer.sign_contribution(upload.contribution_id),
+            # A second restore of the same backup would not trust this cluster's key.
+            signature=upload.signature or self._signer.sign_contribution(upload.contribution_id),
         )
         entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
         if not await self.append_to_tail(
@@ -216,13 +217,13 @@ class Ingest:
     async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
         digest = await asyncio.to_thread(compute_vectors_digest, vectors)
-        is_exempt = query.skip_review
-        if query.receipt_signature is not None and not is_exempt:
-            is_exempt = verify_signature(
-                await self._signer.list_trusted_keys(self._coordinator),
-                compute_contribution_id(self._name, query.station_id, digest),
-                query.receipt_signature,
-            )
+        signature = query.receipt_signature
+        if signature is not None and not verify_signature(
+            await self._signer.list_trusted_keys(self._coordinator),
+            compute_contribution_id(self._name, query.station_id, digest),
+            signature,
+        ):
+            signature = None
         upload = Upload(
             part_type=self._name,
             station_id=query.station_id,
@@ -230,7 +231,8 @@ class Ingest:
             digest=digest,
             row_count=len(vectors),
             residual_radius=query.residual_radius,
-            is_exempt=is_exempt,
+            is_exempt=query.skip_review or signature is not None,
+            signature=signature,
         )
         return await self.ingest_upload(upload, vectors)
 

@@ -40,6 +40,7 @@ class Upload:
     row_count: int
     residual_radius: float
     is_exempt: bool = False  # approved by an administrator, or acknowledged before a restore
+    signature: str | None = None  # verified, from its receipt before a restore
 
     @property
     def contribution_id(self) -> str:

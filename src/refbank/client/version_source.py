@@ -1,0 +1,216 @@
+"""Follows one part type's head and fetches its blobs, from a node of this site if there is one."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import time
+from collections.abc import Iterable
+
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.connection import Connection, format_path
+from refbank.protocol.limits import validate_digest
+from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.scoring.local.downloads import (
+    Download,
+    RemoteBlob,
+    WrongBytesError,
+    compute_max_blob_bytes,
+)
+from refbank.scoring.local.source import HeadNotice
+from refbank.storage.blobs import BlobStore
+
+_CONCURRENT_TRANSFER_COUNT = 4
+_RESPONSE_SECONDS = 5.0  # beyond the requested wait
+_MAX_POLL_SECONDS = 15.0  # a node that fails silently delays a version by this and the above
+_STALE_SECONDS = 15.0  # with an older confirmation, other nodes may know a newer head
+_FAILURE_PENALTY_SECONDS = 10.0
+_WRONG_BYTES_PENALTY_SECONDS = 600.0
+# A node of this site gets this long to restart or to reach the center again, since otherwise every
+# station fetches its own copy over the plant's link.
+_SITE_RETRY_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+def _get_age_seconds(head: HeadResponse) -> float:
+    return math.inf if head.age_seconds is None else head.age_seconds
+
+
+class ClusterVersionSource:
+    """Implements `VersionSource`."""
+
+    def __init__(
+        self, connection: Connection, part_type: str, blobs: BlobStore, site: str | None
+    ) -> None:
+        self._connection, self._blobs, self._site = connection, blobs, site
+        self._path = format_path(part_type, "replica")
+        self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
+        self._head: HeadResponse | None = None
+        self._head_url: str | None = None  # the node that sent it
+        self._penalty_ends: dict[str, float] = {}
+
+    def _penalize_node(self, url: str, seconds: float) -> None:
+        self._penalty_ends[url] = max(self._penalty_ends.get(url, 0.0), time.monotonic() + seconds)
+
+    def _list_urls(self) -> list[str]:
+        """Return the cluster's recommendations, then the endpoints; failed nodes come last."""
+        sources, now = self._head.sources if self._head else (), time.monotonic()
+        urls = dict.fromkeys([*(source.url for source in sources), *self._endpoints])
+        return sorted(urls, key=lambda url: max(self._penalty_ends.get(url, 0.0), now))
+
+    def _is_at_site(self, url: str) -> bool:
+        sources = self._head.sources if self._head else ()
+        return any(source.url == url and source.site == self._site for source in sources)
+
+    async def _request_head(
+        self, url: str, known_version: int | None = None, wait_seconds: float = 0.0
+    ) -> HeadResponse:
+        try:
+            return await self._connection.transport.request_json(
+                url,
+                "GET",
+                self._path + "/head",
+                HeadResponse,
+                query={
+                    "known_version": known_version,
+                    "wait_seconds": round(wait_seconds, 3),
+                    "site": self._site,
+                },
+                timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
+            )
+        except NotFoundError as error:
+            if "no endpoint matches" not in str(error):
+                raise
+            failure: RefbankError = UnavailableError(f"{url} runs a release without replicas")
+        except ValueError as error:
+            failure = NodeUnreachableError(f"{url} sent an invalid head: {error}")
+        except UnavailableError as error:
+            failure = error
+        self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+        raise failure
+
+    async def _find_current_head(self, urls: list[str]) -> tuple[str, HeadResponse]:
+        """Return the first recently confirmed answer, or else the newest one.
+
+        Each node is asked once those before it have failed or are late, so that an outage costs
+        one timeout and not one for each node.
+        """
+        answers: list[tuple[str, HeadResponse]] = []
+        errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
+        tasks: dict[asyncio.Task[HeadResponse], str] = {}
+        try:
+            while urls or tasks:
+                if urls:
+                    tasks[asyncio.create_task(self._request_head(urls[0]))], urls = urls[0], urls[1:]
+                done, _ = await asyncio.wait(
+                    tasks, timeout=0.5 if urls else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    url = tasks.pop(task)
+                    try:
+                        answers.append((url, task.result()))
+                    except RefbankError as error:
+                        errors.append(error)
+                if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
+                    break
+                if isinstance(errors[-1], AuthenticationError | NotFoundError):
+                    raise errors[-1]
+        finally:
+            for task in tasks:
+                task.cancel()
+        if not answers:
+            raise max(reversed(errors), key=lambda e: not isinstance(e, NodeUnreachableError))
+        return max(answers, key=lambda item: (item[1].version, -_get_age_seconds(item[1])))
+
+    async def _poll_head(
+        self, known_version: int | None, wait_seconds: float
+    ) -> tuple[str, HeadResponse]:
+        url, *other_urls = self._list_urls()
+        if self._head is None or known_version is None:
+            return await self._find_current_head([url, *other_urls])
+        try:
+            head = await self._request_head(url, known_version, wait_seconds)
+        except UnavailableError:
+            if not other_urls:
+                raise
+            return await self._find_current_head(other_urls)
+        if _get_age_seconds(head) > _STALE_SECONDS and head.version <= known_version:
+            with contextlib.suppress(UnavailableError):
+                other_url, other = await self._find_current_head(other_urls)
+                if _get_age_seconds(other) < _STALE_SECONDS or other.version > head.version:
+                    self._penalize_node(url, _MAX_POLL_SECONDS)
+                    return other_url, other
+        return url, head
+
+    async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
+        # The jitter spreads subscribers that one publication has synchronized.
+        poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
+        self._head_url, head = await self._poll_head(
+            known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
+        )
+        self._head = head
+        return HeadNotice(
+            part_type=head.part_type,
+            version=head.version,
+            digest=head.digest,
+            cluster=self._connection.cluster.identity,
+            age_seconds=head.age_seconds,
+        )
+
+    async def fetch_blobs(self, digests: Iterable[str]) -> None:
+        unique = dict.fromkeys(map(validate_digest, digests))
+        missing = await asyncio.to_thread(lambda: [d for d in unique if d not in self._blobs])
+        if missing and self._head is None:
+            await self.wait_for_head(None, 0.0)
+        remaining = iter(missing)
+
+        async def fetch_remaining() -> None:
+            for digest in remaining:
+                await self._fetch_blob(digest)
+
+        await gather_or_cancel(fetch_remaining() for _ in range(_CONCURRENT_TRANSFER_COUNT))
+
+    async def _fetch_blob(self, digest: str) -> None:
+        download, tried_urls = Download(self._blobs, digest), set[str]()
+        reason = "no node answered"
+        while url := next((url for url in self._list_urls() if url not in tried_urls), None):
+            tried_urls.add(url)
+            try:
+                return await self._fetch_from_node(download, url, digest)
+            except WrongBytesError as error:
+                logger.warning("%s", error)
+                self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
+                reason = str(error)
+            except NotFoundError as error:
+                reason = str(error)
+                if url == self._head_url:  # The head has moved on, and no other node is behind it.
+                    break
+            except UnavailableError as error:
+                self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+                reason = str(error)
+        raise UnavailableError(f"no node delivered blob {digest}: {reason}")
+
+    async def _fetch_from_node(self, download: Download, url: str, digest: str) -> None:
+        assert self._head is not None
+        max_bytes = compute_max_blob_bytes(self._head.part_type)
+        path = f"{self._path}/blobs/{digest}"
+        remote = RemoteBlob(self._connection.transport, url, path, max_bytes)
+        retry_until, retried_bytes = 0.0, -1
+        while True:
+            try:
+                return await download.fetch_blob(remote)
+            except UnavailableError as error:
+                if download.written_bytes > retried_bytes:
+                    retry_until = time.monotonic() + _SITE_RETRY_SECONDS
+                    retried_bytes = download.written_bytes
+                is_final = isinstance(error, WrongBytesError) or time.monotonic() > retry_until
+                next_url = next((other for other in self._list_urls() if other != url), "")
+                if is_final or self._is_at_site(next_url) or not self._is_at_site(url):
+                    raise
+            await asyncio.sleep(random.uniform(0.5, 1.5))

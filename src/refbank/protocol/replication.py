@@ -1,0 +1,36 @@
+"""The messages with which a subscriber follows a part type's head and fetches its blobs."""
+
+from __future__ import annotations
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.messages import PartType, Text
+
+MAX_HEAD_WAIT_SECONDS = 60.0
+
+
+class HeadQuery(msgspec.Struct, frozen=True, kw_only=True):
+    known_version: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] | None = None
+    wait_seconds: Annotated[float, Meta(ge=0, le=MAX_HEAD_WAIT_SECONDS)] = 0.0
+    site: Text | None = None  # the subscriber's
+
+
+class Source(msgspec.Struct, frozen=True):
+    """A node that serves heads and blobs."""
+
+    url: str
+    site: str
+
+
+class HeadResponse(msgspec.Struct, frozen=True, kw_only=True):
+    """The newest committed version that the answering node knows."""
+
+    part_type: PartType
+    version: int  # 0 before the first version
+    digest: str  # of the manifest; empty before the first version
+    age_seconds: float | None  # since a quorum last confirmed it; None if none has
+    sources: tuple[Source, ...]  # the nodes that this subscriber should ask, best first

@@ -1,0 +1,119 @@
+"""Downloads one blob by byte ranges, so that a failed transfer continues at any other node."""
+
+from __future__ import annotations
+
+import asyncio
+import re
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from dataclasses import dataclass
+
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.messages import PartType
+from refbank.protocol.transport import Transport
+from refbank.storage.blobs import BlobStore
+from refbank.storage.partial_blobs import PartialBlob
+
+_IDLE_TIMEOUT_SECONDS = 20.0
+_TRANSFER_TIMEOUT_SECONDS = 3600.0
+_WRITE_BYTES = 2**20
+_CONTENT_RANGE = re.compile(r"bytes (\d{1,15})-\d{1,15}/(\d{1,15})")
+
+
+class WrongBytesError(UnavailableError):
+    """One node has sent all of a blob, and it does not match its digest."""
+
+
+def compute_max_blob_bytes(part_type: PartType) -> int:
+    """Return a generous bound on a segment's size, so that a faulty node cannot fill the disk."""
+    return 2**28 + part_type.capacity * (12 * part_type.dimension + 1024)
+
+
+@dataclass
+class RemoteBlob:
+    """One node's copy of a blob."""
+
+    transport: Transport
+    url: str
+    path: str
+    max_bytes: int
+    size: int | None = None  # known after the first response, except from release 0.2.0
+
+    async def read_chunks(self, start: int, stop: int | None = None) -> AsyncGenerator[bytes]:
+        """Yield the bytes from `start` to `stop` or the end. `start` must be below the size."""
+        async with self.transport.open_response(
+            self.url,
+            "GET",
+            self.path,
+            headers={"Range": f"bytes={start}-{'' if stop is None else stop - 1}"},
+            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+            idle_timeout_seconds=_IDLE_TIMEOUT_SECONDS,
+        ) as response:
+            position = 0  # A node of release 0.2.0 ignores the range.
+            if match := _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", "")):
+                position, self.size = int(match[1]), int(match[2])
+            if position > start or (self.size or 0) > self.max_bytes:
+                raise WrongBytesError(f"{self.url} answered with the range {match and match[0]}")
+            async for chunk in response.content.iter_any():
+                if position + len(chunk) > self.max_bytes:
+                    raise WrongBytesError(f"{self.url} sent over {self.max_bytes} bytes")
+                yield chunk[max(start - position, 0) : None if stop is None else stop - position]
+                position += len(chunk)
+                if stop is not None and stop <= position and not match:
+                    return
+
+
+class Download:
+    """The transfer of one blob into a store. A relay reads the bytes that have arrived."""
+
+    def __init__(
+        self, blobs: BlobStore, digest: str, report_progress: Callable[[], None] = lambda: None
+    ) -> None:
+        self.partial, self._digest = PartialBlob(blobs, digest), digest
+        self._report_progress = report_progress
+        self.size: int | None = None
+        self.written_bytes = 0
+        self.restart_count = 0  # each restart invalidates the bytes written before it
+
+    async def fetch_blob(self, remote: RemoteBlob) -> None:
+        """Continue the transfer from `remote`, and store the blob durably.
+
+        Raises UnavailableError or NotFoundError, and keeps the progress unless it is wrong.
+        """
+        while True:
+            # A complete file repeats its last byte, because an empty range is invalid.
+            start = max(await asyncio.to_thread(self.partial.create_file) - 1, 0)
+            self.written_bytes = start
+            try:
+                await self._write_chunks(remote, remote.read_chunks(start))
+                if await asyncio.to_thread(self.partial.commit):
+                    return
+            except (WrongBytesError, InvalidInputError):  # or the file is longer than the blob
+                await asyncio.to_thread(self.partial.discard)
+            self.size, self.written_bytes = None, 0
+            self.restart_count += 1
+            self._report_progress()
+            if start == 0:  # Otherwise, another node or the local disk may be at fault.
+                raise WrongBytesError(f"{remote.url} sent wrong bytes for blob {self._digest}")
+
+    async def _write_chunks(self, remote: RemoteBlob, chunks: AsyncGenerator[bytes]) -> None:
+        async def write_buffer() -> None:
+            content = bytes(buffer)
+            buffer.clear()
+            await asyncio.to_thread(self.partial.write_bytes, self.written_bytes, content)
+            self.size, self.written_bytes = remote.size, self.written_bytes + len(content)
+            self._report_progress()
+
+        buffer, loop = bytearray(), asyncio.get_running_loop()
+        written_at = loop.time()
+        try:
+            async with aclosing(chunks):
+                async for chunk in chunks:
+                    buffer += chunk
+                    if len(buffer) >= _WRITE_BYTES or loop.time() - written_at > 1.0:
+                        await write_buffer()
+                        written_at = loop.time()
+        except UnavailableError:
+            await write_buffer()
+            raise
+        await write_buffer()

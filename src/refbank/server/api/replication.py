@@ -1,0 +1,37 @@
+"""The endpoints from which a subscriber keeps a replica. Any node answers them."""
+
+from __future__ import annotations
+
+from aiohttp import web
+
+from refbank.protocol.limits import validate_digest
+from refbank.protocol.replication import HeadQuery
+from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
+from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
+from refbank.server.node import Node
+
+
+class ReplicationApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._feed = node, node.head_feed
+
+    def list_endpoints(self) -> list[Endpoint]:
+        head, blob = PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"
+        return [
+            Endpoint("GET", head, self.wait_for_head, ADMINISTRATORS, is_long_lived=True),
+            Endpoint("GET", blob, self.send_replica_blob, ADMINISTRATORS, is_long_lived=True),
+        ]
+
+    async def wait_for_head(self, request: web.Request) -> web.Response:
+        query = parse_parameters(request.query, HeadQuery)
+        part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
+        subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
+        head = await self._feed.wait_for_head(part_type, query, subscriber_key)
+        return create_json_response(head)
+
+    async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:
+        node, digest = self._node, validate_digest(request.match_info["digest"])
+        opening = node.archives.open_archive(request.match_info["part_type"])
+        archive = await node.disk.watch_request(opening)
+        await node.disk.watch_request(self._feed.check_blob_is_offered(archive, digest))
+        return await node.blob_sender.send_blob(request, archive, digest)

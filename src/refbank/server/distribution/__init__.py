@@ -1,0 +1,1 @@
+"""Passes heads and blobs on to the subscribers outside the cluster."""

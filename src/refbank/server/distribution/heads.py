@@ -1,0 +1,96 @@
+"""Answers subscribers' long polls from the catalog, and says which blobs they may fetch."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import defaultdict
+
+from refbank.errors import NotFoundError
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Member, PartType
+from refbank.protocol.replication import HeadQuery, HeadResponse, Source
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.concurrency import Signal
+from refbank.server.distribution.sources import list_sources
+from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
+
+_CATALOG_LAG_SECONDS = 2.0  # another node may have announced a head that this one learns soon
+_LIVE_MEMBERS_SECONDS = 1.0
+
+
+def list_replica_blobs(manifest: Manifest) -> list[str]:
+    """Return all that a replica needs. No ledger chunk, checkpoint or contribution is among it."""
+    segments = [digest for shard in manifest.shards for digest in shard.list_blobs()]
+    return [manifest.digest, manifest.router, *segments]
+
+
+class HeadFeed:
+    """A subscriber costs no call to another node and no read of the metadata store."""
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._signals: defaultdict[str, Signal] = defaultdict(Signal)
+        self._announced_digests: dict[str, str] = {}
+        self._offers: dict[str, dict[str, Manifest]] = {}  # recent manifests, by part type
+        self._live_members: tuple[float, list[Member]] = (-_LIVE_MEMBERS_SECONDS, [])
+
+    async def announce_heads(self) -> None:
+        """Wake only the subscribers of the part types whose heads have moved."""
+        for name, head in self._catalog.heads.items():
+            if self._announced_digests.get(name) != head.digest:
+                self._announced_digests[name] = head.digest
+                self._signals[name].notify()
+
+    def _list_live_members(self) -> list[Member]:
+        now = asyncio.get_running_loop().time()
+        if now - self._live_members[0] >= _LIVE_MEMBERS_SECONDS:
+            self._live_members = now, self._peers.list_admitted(self._catalog.list_members())
+        return self._live_members[1]
+
+    async def wait_for_head(
+        self, part_type: PartType, query: HeadQuery, subscriber_key: str
+    ) -> HeadResponse:
+        name, catalog, known_version = part_type.name, self._catalog, query.known_version
+        if known_version is not None:
+            await self._signals[name].wait_until(
+                lambda: name in catalog.heads and catalog.heads[name].version > known_version,
+                query.wait_seconds,
+            )
+        head, part_type = catalog.heads.get(name), catalog.part_types.get(name, part_type)
+        sources = list_sources(
+            self._list_live_members(), catalog.list_members(), part_type, query.site, subscriber_key
+        )
+        return HeadResponse(
+            part_type=part_type,
+            version=head.version if head else 0,
+            digest=head.digest if head else "",
+            age_seconds=catalog.get_age_seconds(),
+            sources=tuple(Source(member.url, member.site) for member in sources),
+        )
+
+    async def _is_offered(self, archive: Archive, digest: str) -> bool:
+        head = self._catalog.heads.get(archive.name)
+        known, offers = self._offers.get(archive.name, {}), dict[str, Manifest]()
+        manifest_digest = head.digest if head else None
+        while manifest_digest is not None and len(offers) < RETAINED_VERSION_COUNT:
+            manifest = known.get(manifest_digest) or await archive.read_manifest(manifest_digest)
+            offers[manifest_digest] = manifest
+            if digest in list_replica_blobs(manifest):
+                if not offers.keys() <= known.keys():
+                    self._offers[archive.name] = offers
+                return True
+            manifest_digest = manifest.previous_digest
+        return False
+
+    async def check_blob_is_offered(self, archive: Archive, digest: str) -> None:
+        """Raise NotFoundError unless a replica of a retained, committed version needs the blob."""
+        signal = self._signals[archive.name]
+        count = signal.count
+        if await self._is_offered(archive, digest):
+            return
+        await signal.wait_after(count, _CATALOG_LAG_SECONDS)
+        if not await self._is_offered(archive, digest):
+            raise NotFoundError(
+                f"blob {digest} is no manifest or segment of the last {RETAINED_VERSION_COUNT} "
+                f"versions of part_type={archive.name!r}"
+            )

@@ -1,0 +1,106 @@
+"""Keeps a bulk transfer behind a link's live traffic, by backing off when the link's queue grows.
+
+TCP alone fills the queue until packets are lost, which delays every part that shares the link.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import socket
+import struct
+import sys
+import time
+from dataclasses import dataclass
+from typing import Any
+
+TARGET_DELAY_SECONDS = 0.010
+_INITIAL_BYTES_PER_SECOND = 2e6
+_MIN_BYTES_PER_SECOND = 1e5  # another flow that fills the queue must not stop the transfer
+_MAX_BYTES_PER_SECOND = 2e9
+_MIN_INTERVAL_SECONDS = 0.05
+_BASE_DELAY_LIFETIME_SECONDS = 600.0
+_UNSENT_BYTES = 2**19
+_SO_MAX_PACING_RATE, _UNLIMITED_RATE = 47, -1
+# Linux's tcp_info: tcpi_rtt, tcpi_bytes_acked and tcpi_min_rtt. Times are in microseconds.
+_TCP_INFO = struct.Struct("=68xI48xQ20xI")
+
+
+@dataclass(frozen=True)
+class Pace:
+    bytes_per_second: float = _INITIAL_BYTES_PER_SECOND
+    has_met_queue: bool = False  # until then, the rate doubles in each interval
+
+
+def update_pace(
+    pace: Pace, delivered_bytes_per_second: float, queue_seconds: float, interval_seconds: float
+) -> Pace:
+    """Return the pace that moves the queue's delay halfway to its target in one interval."""
+    has_met_queue = pace.has_met_queue or queue_seconds > TARGET_DELAY_SECONDS / 2
+    if has_met_queue:
+        gain = max(1 + (TARGET_DELAY_SECONDS - queue_seconds) / (2 * interval_seconds), 0.5)
+    else:
+        gain = 2.0
+    if gain < 1:
+        rate = gain * min(pace.bytes_per_second, delivered_bytes_per_second)
+    else:  # A rate that the sender does not use says nothing about the link.
+        limit = max(pace.bytes_per_second, 2 * delivered_bytes_per_second)
+        rate = min(gain * pace.bytes_per_second, limit)
+    return Pace(min(max(rate, _MIN_BYTES_PER_SECOND), _MAX_BYTES_PER_SECOND), has_met_queue)
+
+
+class BaseDelays:
+    """The shortest recent round trip to each host.
+
+    A connection that opens during another transfer would mistake that one's queue for the path.
+    """
+
+    def __init__(self) -> None:
+        self._delays: dict[str, float] = {}
+        self._cleared_at = time.monotonic()
+
+    def update_delay(self, host: str, seconds: float) -> float:
+        if time.monotonic() - self._cleared_at > _BASE_DELAY_LIFETIME_SECONDS:
+            self._delays, self._cleared_at = {}, time.monotonic()
+        self._delays[host] = min(seconds, self._delays.get(host, seconds))
+        return self._delays[host]
+
+
+class LinkPacer:
+    """Sets the kernel's pacing rate of one socket, until `close`. Does nothing except on Linux."""
+
+    def __init__(self, connection: Any, host: str, base_delays: BaseDelays) -> None:
+        self._socket, self._host, self._base_delays = connection, host, base_delays
+        self._pace, self._acknowledged_bytes = Pace(), -1
+        self._sampled_at = self._due_at = 0.0
+        self._set_options(int(self._pace.bytes_per_second), _UNSENT_BYTES)
+
+    def _set_options(self, rate: int, unsent_bytes: int) -> None:
+        if sys.platform == "linux":
+            with contextlib.suppress(OSError):  # The peer may have disconnected.
+                self._socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, unsent_bytes)
+
+    def adjust_rate(self) -> float:
+        """Return the seconds until the next call is due."""
+        now = time.monotonic()
+        if sys.platform == "linux" and now >= self._due_at:
+            with contextlib.suppress(OSError, struct.error):
+                self._sample_socket(now)
+        return max(self._due_at - now, _MIN_INTERVAL_SECONDS)
+
+    def _sample_socket(self, now: float) -> None:
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        round_trip, acknowledged_bytes, min_round_trip = _TCP_INFO.unpack(info)
+        base_seconds = self._base_delays.update_delay(self._host, min_round_trip / 1e6)
+        # A new rate shows in the acknowledgements only after a round trip.
+        interval_seconds = max(1.5 * base_seconds, _MIN_INTERVAL_SECONDS)
+        if 0 <= self._acknowledged_bytes < acknowledged_bytes:
+            delivered = (acknowledged_bytes - self._acknowledged_bytes) / (now - self._sampled_at)
+            queue_seconds = round_trip / 1e6 - base_seconds
+            self._pace = update_pace(self._pace, delivered, queue_seconds, interval_seconds)
+            self._set_options(int(self._pace.bytes_per_second), _UNSENT_BYTES)
+        self._acknowledged_bytes, self._sampled_at = acknowledged_bytes, now
+        self._due_at = now + interval_seconds
+
+    def close(self) -> None:
+        self._set_options(_UNLIMITED_RATE, 0)

@@ -1,0 +1,159 @@
+"""Streams a byte range of a blob, also of one that this node is still downloading."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import re
+import time
+from collections.abc import Callable
+from typing import cast
+
+from aiohttp import web
+from aiohttp.http import StreamWriter
+
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.scoring.local.downloads import Download
+from refbank.server.concurrency import SingleFlight
+from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
+from refbank.server.ledger.archive import Archive
+from refbank.storage.partial_blobs import PartialBlob
+
+_READ_BYTES, _WRITE_BYTES = 2**20, 2**18
+_VERIFICATION_SECONDS = 60.0  # a blob is sent without another check for this long
+_UPSTREAM_TIMEOUT_SECONDS = 15.0  # below the receiver's timeout
+_RECEIVER_TIMEOUT_SECONDS = 60.0
+# While the node scores, all transfers together occupy its event loop for at most this share.
+_LOOP_SHARE = 0.1
+_RANGE = re.compile(r"bytes=(\d{1,15})-(\d{0,15})")
+
+
+def parse_range(header: str, size: int) -> tuple[int, int]:
+    """Return the start and the exclusive stop of a Range header."""
+    match = _RANGE.fullmatch(header)
+    start, stop = (int(match[1]), min(int(match[2] or size) + 1, size)) if match else (0, 0)
+    if start >= stop:
+        raise InvalidInputError(
+            f"Range={header!r:.80}; expected bytes=FIRST- or bytes=FIRST-LAST within {size} bytes"
+        )
+    return start, stop
+
+
+class BlobSender:
+    def __init__(self, is_scoring: Callable[[], bool]) -> None:
+        self._is_scoring, self._base_delays = is_scoring, BaseDelays()
+        self._verifications = SingleFlight()
+        self._verified_at: dict[str, float] = {}
+        self._turn, self._rest_seconds = asyncio.Lock(), 0.0
+        self.sent_bytes = 0
+
+    async def _verify_blob(self, archive: Archive, digest: str) -> None:
+        """Remove a corrupt copy, which would send every subscriber to the center."""
+
+        async def verify_file() -> None:
+            if await asyncio.to_thread(archive.store.blobs.verify, digest):
+                self._verified_at[digest] = time.monotonic()
+
+        if time.monotonic() - self._verified_at.get(digest, -1e9) > _VERIFICATION_SECONDS:
+            oldest = time.monotonic() - _VERIFICATION_SECONDS
+            self._verified_at = {key: at for key, at in self._verified_at.items() if at > oldest}
+            key = f"verification of {archive.name}/{digest}"
+            await asyncio.shield(self._verifications.start_task(key, verify_file))
+
+    async def _open_blob(self, archive: Archive, digest: str) -> tuple[int, Download | None]:
+        """Return the blob's size, and its download unless it is stored."""
+        fetcher, path = archive.fetcher, archive.store.blobs.get_path(digest)
+        if digest not in fetcher.downloads:
+            await self._verify_blob(archive, digest)
+            with contextlib.suppress(FileNotFoundError):
+                return (await asyncio.to_thread(path.stat)).st_size, None
+        fetch = fetcher.start_fetch(digest)
+
+        def get_download() -> Download | None:
+            download = fetcher.downloads.get(digest)
+            return download if download and download.size is not None else None
+
+        await fetcher.progress.wait_until(
+            lambda: fetch.done() or get_download(), _UPSTREAM_TIMEOUT_SECONDS
+        )
+        if (download := get_download()) is not None:
+            return download.size or 0, download
+        if not fetch.done():
+            raise UnavailableError(f"blob {digest} has not arrived from the storage nodes yet")
+        fetch.result()
+        return (await asyncio.to_thread(path.stat)).st_size, None
+
+    async def send_blob(
+        self, request: web.Request, archive: Archive, digest: str
+    ) -> web.StreamResponse:
+        """Fetch the blob if it is absent. The receiver verifies it, and resumes after a cut."""
+        size, download = await self._open_blob(archive, digest)
+        start, stop = parse_range(request.headers.get("Range", "bytes=0-"), size)
+        response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+        response.content_length = stop - start
+        if "Range" in request.headers:
+            response.set_status(206)
+            response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
+        if (transport := request.transport) is None:
+            return response
+        connection, host = transport.get_extra_info("socket"), request.remote or ""
+        with contextlib.closing(LinkPacer(connection, host, self._base_delays)) as pacer:
+            pacing = asyncio.create_task(_adjust_rates(pacer))
+            try:
+                writer = cast(StreamWriter, await response.prepare(request))
+                await self._send_range(writer, archive, digest, download, range(start, stop))
+            except (UnavailableError, OSError):
+                transport.abort()
+            finally:
+                pacing.cancel()
+        return response
+
+    async def _send_range(
+        self,
+        writer: StreamWriter,
+        archive: Archive,
+        digest: str,
+        download: Download | None,
+        remaining: range,
+    ) -> None:
+        file = PartialBlob(archive.store.blobs, digest)
+        restart_count = download.restart_count if download else 0
+
+        def has_changed(download: Download, position: int) -> bool:
+            has_ended = archive.fetcher.downloads.get(digest) is not download
+            return has_ended or download.written_bytes > position
+
+        while remaining:
+            length = min(len(remaining), _READ_BYTES)
+            if download is not None:
+                await archive.fetcher.progress.wait_until(
+                    functools.partial(has_changed, download, remaining.start),
+                    _UPSTREAM_TIMEOUT_SECONDS,
+                )
+                length = max(min(length, download.written_bytes - remaining.start), 0)
+            async with asyncio.timeout(_RECEIVER_TIMEOUT_SECONDS):
+                content = await asyncio.to_thread(file.read_bytes, remaining.start, length)
+                if not content or (download and download.restart_count != restart_count):
+                    raise UnavailableError(f"blob {digest} has stopped arriving")
+                for offset in range(0, len(content), _WRITE_BYTES):
+                    await self._write_chunk(writer, memoryview(content)[offset:][:_WRITE_BYTES])
+            remaining = remaining[len(content) :]
+            self.sent_bytes += len(content)
+
+    async def _write_chunk(self, writer: StreamWriter, chunk: memoryview) -> None:
+        """Write one chunk of all transfers in each iteration of the loop, so parts get between."""
+        async with self._turn:
+            started_at = time.thread_time()
+            await writer.write(chunk, drain=False)
+            if self._is_scoring():
+                self._rest_seconds += (time.thread_time() - started_at) * (1 / _LOOP_SHARE - 1)
+            rest_seconds = self._rest_seconds if self._rest_seconds > 0.002 else 0.0
+            self._rest_seconds -= rest_seconds
+            await asyncio.sleep(rest_seconds)
+        await writer.drain()
+
+
+async def _adjust_rates(pacer: LinkPacer) -> None:
+    while True:
+        await asyncio.sleep(pacer.adjust_rate())

@@ -21,6 +21,7 @@ from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.api import administration, contributions, scores, stations, versions
@@ -112,8 +113,8 @@ OPERATIONS = {
     ),
     "check_admission": Operation(
         "Answer 429 if the merge backlog has no room for row_count rows. Nothing is reserved.",
-        contributions.Rejoin,
-        query=contributions.Rejoin,
+        contributions.AdmissionQuery,
+        query=contributions.AdmissionQuery,
     ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "
@@ -179,6 +180,17 @@ OPERATIONS = {
         "Read one page of a stored blob.",
         Content(f"The bytes from offset, {PAGE}."),
         query=versions.PageQuery,
+    ),
+    "wait_for_head": Operation(
+        "Read the newest committed version that this node knows, without a quorum. With "
+        "known_version, wait up to wait_seconds for a higher one.",
+        HeadResponse,
+        query=HeadQuery,
+    ),
+    "send_replica_blob": Operation(
+        "Read a manifest, router or shard segment of a recent version. With the header "
+        "Range: bytes=FIRST- or bytes=FIRST-LAST, the status is 206.",
+        Content("The blob. The caller must check its BLAKE3 digest."),
     ),
     "list_part_types": Operation("List the part types.", list[messages.PartType]),
     "get_part_type": Operation("Read a part type.", messages.PartType),

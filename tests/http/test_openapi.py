@@ -133,6 +133,7 @@ def test_every_operation_answers_as_described(
     call("add_member", message, node_id=member.node_id)
     call("remove_member", node_id=member.node_id)
 
+    call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])
     call("begin_restore")
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])

@@ -14,8 +14,11 @@ from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
+from refbank.client.version_source import ClusterVersionSource
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
+from refbank.scoring.local.source import VersionSource
+from refbank.storage.blobs import BlobStore
 
 
 class AsyncClient(
@@ -37,6 +40,10 @@ class AsyncClient(
     @classmethod
     def from_config(cls, path: Path | str) -> Self:
         return cls(**msgspec.structs.asdict(read_config_file(Path(path), ClientConfig)))
+
+    def create_version_source(self, part_type: str, blobs: BlobStore) -> VersionSource:
+        """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop."""
+        return ClusterVersionSource(self._connection, part_type, blobs, self._site)
 
     async def __aenter__(self) -> Self:
         return self

@@ -10,7 +10,7 @@ import random
 import time
 from collections.abc import Iterable
 
-from refbank.concurrency import gather_or_cancel
+from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.limits import validate_digest
@@ -34,6 +34,7 @@ _WRONG_BYTES_PENALTY_SECONDS = 600.0
 # A node of this site gets this long to restart or to reach the center again, since otherwise every
 # station fetches its own copy over the plant's link.
 _SITE_RETRY_SECONDS = 10.0
+_SITE_PROBE_SECONDS = 3.0
 
 logger = logging.getLogger(__name__)
 
@@ -107,7 +108,8 @@ class ClusterVersionSource:
         try:
             while urls or tasks:
                 if urls:
-                    tasks[asyncio.create_task(self._request_head(urls[0]))], urls = urls[0], urls[1:]
+                    url, *urls = urls
+                    tasks[asyncio.create_task(self._request_head(url))] = url
                 done, _ = await asyncio.wait(
                     tasks, timeout=0.5 if urls else None, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -182,35 +184,63 @@ class ClusterVersionSource:
         while url := next((url for url in self._list_urls() if url not in tried_urls), None):
             tried_urls.add(url)
             try:
-                return await self._fetch_from_node(download, url, digest)
+                if self._is_at_site(url):
+                    return await self._fetch_from_site(download, url)
+                if (site_url := await self._fetch_from_center(download, url)) is None:
+                    return None
+                tried_urls -= {url, site_url}
             except WrongBytesError as error:
                 logger.warning("%s", error)
                 self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
                 reason = str(error)
             except NotFoundError as error:
                 reason = str(error)
-                if url == self._head_url:  # The head has moved on, and no other node is behind it.
+                if url == self._head_url:  # The head has moved on; other nodes would agree.
                     break
             except UnavailableError as error:
                 self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
                 reason = str(error)
         raise UnavailableError(f"no node delivered blob {digest}: {reason}")
 
-    async def _fetch_from_node(self, download: Download, url: str, digest: str) -> None:
+    def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
         assert self._head is not None
         max_bytes = compute_max_blob_bytes(self._head.part_type)
         path = f"{self._path}/blobs/{digest}"
-        remote = RemoteBlob(self._connection.transport, url, path, max_bytes)
+        return RemoteBlob(self._connection.transport, url, path, max_bytes)
+
+    async def _fetch_from_site(self, download: Download, url: str) -> None:
         retry_until, retried_bytes = 0.0, -1
         while True:
             try:
-                return await download.fetch_blob(remote)
+                return await download.fetch_blob(self._create_remote_blob(url, download.digest))
             except UnavailableError as error:
                 if download.written_bytes > retried_bytes:
                     retry_until = time.monotonic() + _SITE_RETRY_SECONDS
                     retried_bytes = download.written_bytes
                 is_final = isinstance(error, WrongBytesError) or time.monotonic() > retry_until
                 next_url = next((other for other in self._list_urls() if other != url), "")
-                if is_final or self._is_at_site(next_url) or not self._is_at_site(url):
+                if is_final or self._is_at_site(next_url):
                     raise
             await asyncio.sleep(random.uniform(0.5, 1.5))
+
+    async def _fetch_from_center(self, download: Download, url: str) -> str | None:
+        """Return None with the blob stored, or early, a node of this site that has recovered."""
+        fetch = asyncio.create_task(
+            download.fetch_blob(self._create_remote_blob(url, download.digest))
+        )
+        recovery = asyncio.create_task(self._wait_for_site_node(download))
+        try:
+            await asyncio.wait([fetch, recovery], return_when=asyncio.FIRST_COMPLETED)
+            return fetch.result() if fetch.done() else recovery.result()
+        finally:
+            await cancel_tasks([fetch, recovery])
+
+    async def _wait_for_site_node(self, download: Download) -> str:
+        while True:
+            await asyncio.sleep(_SITE_PROBE_SECONDS)
+            for url in filter(self._is_at_site, self._list_urls()):
+                if self._penalty_ends.get(url, 0.0) < time.monotonic() + _MAX_POLL_SECONDS:
+                    with contextlib.suppress(RefbankError):
+                        await self._create_remote_blob(url, download.digest).read_bytes(0, 1)
+                        self._penalty_ends.pop(url, None)
+                        return url

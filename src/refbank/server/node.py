@@ -15,12 +15,14 @@ from refbank.memory import read_total_memory_bytes
 from refbank.protocol.messages import Credential
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
-from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
+from refbank.server.distribution.heads import HeadFeed
+from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.store import confine_store
 from refbank.server.identity.survey import create_node_transport
@@ -98,6 +100,8 @@ class Node:
         self.scoring = ScoringService(
             self.coordinator, self.transport, placement, self.host, executor
         )
+        self.head_feed = HeadFeed(self.coordinator)
+        self.blob_sender = BlobSender(lambda: executor.get_utilization() > 0.001)
         self.station_reports = StationReports(self.coordinator)
         self.reporter = Reporter(self.coordinator, self.scoring)
         self.reporter.add_problem_source(self.identity.list_problems)
@@ -191,6 +195,7 @@ class Node:
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.identity.update_labels, 1.0, changed),
+            run_periodically(self.head_feed.announce_heads, 60.0, changed),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
@@ -198,6 +203,7 @@ class Node:
         if self.rejoin is not None:
             loops += [
                 self.rejoin.run(),
+                run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
                 run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),

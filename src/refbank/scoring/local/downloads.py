@@ -62,6 +62,9 @@ class RemoteBlob:
                 if stop is not None and stop <= position and not match:
                     return
 
+    async def read_bytes(self, start: int, stop: int) -> bytes:
+        return b"".join([chunk async for chunk in self.read_chunks(start, stop)])
+
 
 class Download:
     """The transfer of one blob into a store. A relay reads the bytes that have arrived."""
@@ -69,7 +72,7 @@ class Download:
     def __init__(
         self, blobs: BlobStore, digest: str, report_progress: Callable[[], None] = lambda: None
     ) -> None:
-        self.partial, self._digest = PartialBlob(blobs, digest), digest
+        self.partial, self.digest = PartialBlob(blobs, digest), digest
         self._report_progress = report_progress
         self.size: int | None = None
         self.written_bytes = 0
@@ -94,7 +97,7 @@ class Download:
             self.restart_count += 1
             self._report_progress()
             if start == 0:  # Otherwise, another node or the local disk may be at fault.
-                raise WrongBytesError(f"{remote.url} sent wrong bytes for blob {self._digest}")
+                raise WrongBytesError(f"{remote.url} sent wrong bytes for blob {self.digest}")
 
     async def _write_chunks(self, remote: RemoteBlob, chunks: AsyncGenerator[bytes]) -> None:
         async def write_buffer() -> None:

@@ -10,6 +10,7 @@ from typing import cast
 from aiohttp import web
 
 from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.limits import validate_digest
 from refbank.server.api.requests import BINARY_TYPE, create_json_response, read_message
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.cluster.catalog import CatalogUpdate
@@ -99,10 +100,13 @@ class InternalApi:
     async def send_blob(self, request: web.Request) -> web.StreamResponse:
         """Stream a blob. The receiver verifies it; so does this node, to drop a corrupt copy."""
         archive, digest = await self._open_archive(request), request.match_info["digest"]
-        if request.query.get("relay") == "1":
+        is_relay, has_range = request.query.get("relay") == "1", "Range" in request.headers
+        if is_relay and not has_range:
             await archive.fetcher.fetch_blobs([digest])
-        if digest not in archive.store.blobs:
+        if digest not in archive.store.blobs and not is_relay:
             raise NotFoundError(f"blob {digest} is not on this node")
+        if has_range:  # A plant's node asks.
+            return await self._node.blob_sender.send_blob(request, archive, validate_digest(digest))
         response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE})
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)

@@ -32,3 +32,4 @@ class Endpoint:
     # a member of the part type's storage group.
     scope: Literal["any", "storage", "group"] = "any"
     max_body_bytes: int = MAX_JSON_BYTES
+    is_long_lived: bool = False  # it watches the disk itself, where it needs the disk

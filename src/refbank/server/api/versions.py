@@ -14,6 +14,7 @@ from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, MAX_SEQUENCE, PAGE_SIZE, validate_digest
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import Version
+from refbank.server.api.replication import ReplicationApi
 from refbank.server.api.requests import (
     BINARY_TYPE,
     create_array_response,
@@ -70,6 +71,7 @@ class VersionApi:
             Endpoint("GET", item + "/vector-ids", self.export_vector_ids, EVERYONE, "group"),
             Endpoint("GET", item + "/removed-vector-ids", self.list_removed_ids, EVERYONE, "group"),
             Endpoint("GET", PART_TYPE + "/blobs/{digest}", self.read_blob, ADMINISTRATORS, "group"),
+            *ReplicationApi(self._node).list_endpoints(),
         ]
 
     async def _open_archive(self, request: web.Request) -> Archive:

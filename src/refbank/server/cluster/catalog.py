@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -78,6 +79,7 @@ class Catalog:
         self._records: dict[str, Record] = {}
         self.position: Position = (0, 0)
         self.changed = Signal()
+        self._confirmed_at: float | None = None  # by time.monotonic
         self.members = {member.node_id: member for member in initial_members}
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
@@ -94,6 +96,14 @@ class Catalog:
     @property
     def has_members_record(self) -> bool:
         return keys.MEMBERS in self._records
+
+    def record_confirmation(self, confirmed_at: float) -> None:
+        """Record that this catalog has all that a quorum had committed at `confirmed_at`."""
+        self._confirmed_at = max(confirmed_at, self._confirmed_at or confirmed_at)
+
+    def get_age_seconds(self) -> float | None:
+        """Return the time since the last confirmation; None if this process has had none."""
+        return None if self._confirmed_at is None else time.monotonic() - self._confirmed_at
 
     def list_members(self) -> list[Member]:
         return list(self.members.values())

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -19,6 +20,7 @@ from refbank.server.cluster.peers import NodeState, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
+CONFIRMATION_INTERVAL_SECONDS = 3.0
 _PING_TIMEOUT_SECONDS = 3.0
 _ANNOUNCEMENT_WAIT_SECONDS = 1.0
 
@@ -131,6 +133,17 @@ class Coordinator:
                 self.catalog.apply_update(msgspec.json.decode(body, type=CatalogUpdate | None))
                 return
         raise UnavailableError("no quorum: no voting node could read the catalog")
+
+    async def confirm_catalog(self) -> None:
+        """On a voting node: check the catalog with a quorum. Heartbeats pass its age on."""
+        if not self.peers.member.is_voter or not self.peers.has_quorum():
+            return
+        started_at = time.monotonic()
+        result = await self.transact(reads=[keys.CATALOG_CHANGED])
+        marker = result.records.get(keys.CATALOG_CHANGED)
+        if marker is not None and marker.revision > self.catalog.position[1]:
+            await self.refresh_catalog()
+        self.catalog.record_confirmation(started_at)
 
     async def poll_catalog(self, changed_revision: int) -> None:
         """Reread the catalog if CATALOG_CHANGED has a new revision; seed the members at first."""

@@ -73,6 +73,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     state: NodeState
     reaches_voter: bool
     catalog: CatalogUpdate | None = None
+    catalog_age_seconds: float | None = None  # since a quorum confirmed it
     descendants_cursor: Cursor | None = None
     relayed: TableChanges[NodeState] | None = None
 
@@ -159,6 +160,7 @@ class Peers:
             state=self._get_own_state(),
             reaches_voter=self._reaches_voter,
             catalog=self._catalog.create_update(heartbeat.position),
+            catalog_age_seconds=self._catalog.get_age_seconds(),
             descendants_cursor=self._children[node_id].cursor if heartbeat.descendants else None,
             relayed=self._live_states.list_changes(cursor) if cursor else None,
         )
@@ -190,6 +192,7 @@ class Peers:
             descendants=self._descendants.list_changes(cursor) if is_uplink else None,
             relay_cursor=self._relayed.cursor if is_uplink and self._is_relay(node_id) else None,
         )
+        sent_at = time.monotonic()
         try:
             reply = await self._transport.request_json(
                 member.url,
@@ -205,6 +208,9 @@ class Peers:
         has_changed = reply.state != self._get_direct_state(reply.state.node_id)
         self._direct[reply.state.node_id] = (reply.state, time.monotonic())
         self._catalog.apply_update(reply.catalog)
+        is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
+        if reply.catalog_age_seconds is not None and is_applied:
+            self._catalog.record_confirmation(sent_at - reply.catalog_age_seconds)
         if reply.reaches_voter and reply.descendants_cursor:
             self._uplinks[node_id] = reply.descendants_cursor
             if reply.relayed and self._is_relay(node_id):

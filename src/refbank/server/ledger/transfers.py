@@ -11,9 +11,11 @@ from typing import TypeVar, TypeVarTuple
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
+from refbank.scoring.local.downloads import Download, RemoteBlob, compute_max_blob_bytes
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
-from refbank.server.concurrency import SingleFlight
+from refbank.server.concurrency import Signal, SingleFlight
+from refbank.server.distribution.sources import list_plant_nodes
 from refbank.storage.blobs import BlobStore, MissingBlobError, run_with_blobs
 
 T = TypeVar("T")
@@ -32,6 +34,19 @@ class BlobFetcher:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._transfers = SingleFlight()
         self.local_sources: list[BlobStore] = []  # of stopped nodes on this machine; asked first
+        # Outside the storage group's sites, transfers resume and can be read while they arrive.
+        self.downloads: dict[str, Download] = {}
+        self.progress = Signal()
+
+    def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
+        """Return the one task that fetches `digest`. `progress` is notified when it has ended."""
+        key = f"fetch of {digest}"
+        if key not in self._transfers.tasks:
+            fetch = functools.partial(self._fetch_blob, digest, source_id)
+            self._transfers.start_task(key, fetch).add_done_callback(
+                lambda _: self.progress.notify()
+            )
+        return self._transfers.tasks[key]
 
     async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
         """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
@@ -40,9 +55,8 @@ class BlobFetcher:
 
         async def fetch_remaining() -> None:
             for digest in remaining:
-                fetch = functools.partial(self._fetch_blob, digest, source_id)
                 try:
-                    await asyncio.shield(self._transfers.start_task(f"fetch of {digest}", fetch))
+                    await asyncio.shield(self.start_fetch(digest, source_id))
                 except MissingBlobError as error:
                     errors.append(error)
 
@@ -71,28 +85,37 @@ class BlobFetcher:
         holders.sort(key=lambda m: (self._peers.get_state(m) is None, m not in writable))
         sources = [(member, False) for member in holders if member.node_id != own.node_id]
         # In a plant, one node fetches each blob over the WAN link and passes it on.
-        if all(member.site != own.site for member in group):
-            plant = [m for m in self._catalog.list_members() if m.site == own.site and m.scoring]
-            for relay in rank_members(filter(self._peers.get_state, plant), self._part_type)[:1]:
-                if relay.node_id != own.node_id:
-                    sources.insert(0, (relay, True))
-        return sources
+        relay = next(iter(self._peers.list_writable(self._list_plant_nodes())), own)
+        return sources if relay.node_id == own.node_id else [(relay, True), *sources]
+
+    def _list_plant_nodes(self) -> list[Member]:
+        part_type, site = self._catalog.part_types.get(self._part_type), self._peers.member.site
+        return list_plant_nodes(self._catalog.list_members(), part_type, site) if part_type else []
 
     async def _fetch_blob(self, digest: str, source_id: str | None) -> None:
         for source in self.local_sources:
             with suppress(MissingBlobError):
                 await asyncio.to_thread(self._blobs.write, source.read_chunks(digest))
                 return None
-        for member, is_relay in self._list_sources(digest, source_id):
-            if digest in self._blobs:
-                return None
-            try:
-                return await self._peers.watch_call(
-                    member, self._download(member, digest, is_relay)
-                )
-            except (UnavailableError, NotFoundError):
-                continue
+        download = self._download
+        if self._list_plant_nodes():
+            self.downloads[digest] = Download(self._blobs, digest, self.progress.notify)
+            download = self._resume_download
+        try:
+            for member, is_relay in self._list_sources(digest, source_id):
+                if digest in self._blobs:
+                    return None
+                with suppress(UnavailableError, NotFoundError):
+                    return await self._peers.watch_call(member, download(member, digest, is_relay))
+        finally:
+            self.downloads.pop(digest, None)
         raise MissingBlobError(digest)
+
+    async def _resume_download(self, member: Member, digest: str, is_relay: bool) -> None:
+        path = f"/internal/part-types/{self._part_type}/blobs/{digest}?relay={int(is_relay)}"
+        max_bytes = compute_max_blob_bytes(self._catalog.part_types[self._part_type])
+        remote = RemoteBlob(self._transport, member.url, path, max_bytes)
+        await self.downloads[digest].fetch_blob(remote)
 
     async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
         async with self._transport.open_response(

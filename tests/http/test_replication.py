@@ -1,0 +1,73 @@
+"""The endpoints that subscribers call, and the client's source on top of them."""
+
+import asyncio
+import json
+import time
+
+import pytest
+
+from refbank import errors
+from refbank.protocol.manifests import decode_manifest
+from refbank.server.distribution.heads import list_replica_blobs
+from refbank.storage.blobs import BlobStore
+
+PATH = "/v1/part-types/published/replica"
+
+
+async def test_source_follows_the_head_and_fetches_its_blobs(
+    shared_cluster, empty_part_type, create_rows, tmp_path
+):
+    async with shared_cluster.create_async_client() as client:
+        blobs = BlobStore(tmp_path)
+        source = client.create_version_source(empty_part_type, blobs)
+        assert (await source.wait_for_head(None, 0)).version == 0
+        waiting = asyncio.create_task(source.wait_for_head(0, 60))
+        await client.submit_contribution(
+            empty_part_type, create_rows(50, 0), station_id="s1", sequence=1
+        )
+        notice = await waiting
+        while notice.version == 0:
+            notice = await source.wait_for_head(0, 60)
+        await source.fetch_blobs([notice.digest])
+        manifest = decode_manifest(bytes(blobs.read(notice.digest)))
+        assert manifest == await client.get_manifest(empty_part_type)
+        assert notice.cluster == await client.get_cluster_identity()
+        await source.fetch_blobs(list_replica_blobs(manifest))
+        assert all(map(blobs.verify, list_replica_blobs(manifest)))
+        with pytest.raises(errors.NotFoundError):
+            await client.create_version_source("absent", blobs).wait_for_head(None, 0)
+
+
+def test_every_node_answers_with_the_age_of_its_head(send_request, shared_cluster, published_bank):
+    for index in range(shared_cluster.node_count):
+        deadline, head = time.monotonic() + 60, {"age_seconds": None}
+        while head["age_seconds"] is None and time.monotonic() < deadline:
+            query = "?known_version=1&wait_seconds=0.2"
+            head = json.loads(send_request("GET", f"{PATH}/head{query}", index=index).body)
+        assert head["version"] == 1
+        assert head["age_seconds"] > 0
+        assert head["sources"][0]["url"] == shared_cluster.endpoints[3]  # It does not vote.
+
+
+def test_only_the_blobs_of_a_replica_are_served(
+    send_request, shared_cluster, admin_client, published_bank
+):
+    offered = list_replica_blobs(admin_client.get_manifest("published"))
+    stored = BlobStore(shared_cluster.get_data_directory(0) / "part-types/published/blobs")
+    others = set(stored.list_digests()) - set(offered)
+    assert len(others) >= 3  # the contribution, the ledger chunk and the checkpoint
+    for digest in others:
+        assert send_request("GET", f"{PATH}/blobs/{digest}").get_error() == (404, "not_found")
+    for digest in offered:
+        assert send_request("GET", f"{PATH}/blobs/{digest}", index=3).body == stored.read(digest)
+
+
+def test_ranges(send_request, admin_client, published_bank):
+    path = f"{PATH}/blobs/{admin_client.get_manifest('published').shards[0].base}"
+    content = send_request("GET", path).body
+    for header, expected in (("5-", content[5:]), ("5-9", content[5:10]), ("0-0", content[:1])):
+        response = send_request("GET", path, headers={"Range": f"bytes={header}"})
+        assert (response.status, response.body) == (206, expected)
+    for header in (f"bytes={len(content)}-", "bytes=9-5", "bytes=-5", "rows=1-2"):
+        response = send_request("GET", path, headers={"Range": header})
+        assert response.get_error() == (400, "invalid_input")

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_limits
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE
 from refbank.server.ledger.screening_rule import (
@@ -14,6 +15,13 @@ from refbank.server.ledger.screening_rule import (
 from refbank.simulation.mixture import PROFILES, Mixture
 
 RNG = np.random.default_rng
+
+
+@pytest.fixture(autouse=True)
+def limit_blas_threads():
+    """As in a node. On a busy machine, spinning BLAS threads make `eigh` take minutes."""
+    with threadpool_limits(1):
+        yield
 
 
 def create_accepted(uploads, capacity=20_000):

@@ -38,6 +38,8 @@ def test_array_with_an_empty_mask_equals_a_plain_one():
 def test_ambiguous_channel_axis_is_refused(dimension):
     with pytest.raises(InvalidInputError, match=r"ambiguous shape \(2, 8, 5, 8\).*channel"):
         convert_to_rows(np.ones((2, 8, 5, 8)), dimension)
+    with pytest.raises(InvalidInputError, match=r"ambiguous shape \(8, 5, 8\).*channel"):
+        convert_to_rows(np.ones((8, 5, 8)), dimension)
     assert convert_to_rows(np.ones((8, 5, 8, 8)), dimension).shape == (320, 8)
 
 

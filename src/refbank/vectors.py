@@ -66,7 +66,7 @@ def reshape_to_rows(
         raise InvalidInputError(
             f"{name} has dimension {values.shape[-1]}; expected 1 to {MAX_DIMENSION}"
         )
-    if values.ndim >= 4:
+    if values.ndim >= 3:
         check_channel_axis(values.shape, name)
     return values.reshape(-1, values.shape[-1])
 

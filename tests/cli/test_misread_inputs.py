@@ -47,10 +47,10 @@ def test_output_never_overwrites_another_argument(admin_cli):
 def test_ambiguous_channel_axis_is_refused(admin_cli, empty_part_type, assert_nothing_stored):
     np.save("batch.npy", np.ones((1, 16, 5, 16)))
     np.save("part.npy", np.ones((16, 5, 16)))
-    assert "channel" in admin_cli.read_error("contribute", empty_part_type, "batch.npy")
-    assert_nothing_stored(empty_part_type)
     for name in ("batch.npy", "part.npy"):
+        assert "channel" in admin_cli.read_error("contribute", empty_part_type, name)
         assert "channel" in admin_cli.read_error("score", "published", name)
+    assert_nothing_stored(empty_part_type)
     assert len(admin_cli.read_json("score", "published", "part.npy", "--grid", 1, 5)["parts"]) == 16
 
 

@@ -26,7 +26,7 @@ from refbank.cli.output import create_progress, print_json, print_records
 from refbank.errors import InvalidInputError
 from refbank.files import check_suffix
 from refbank.protocol.scores import ScoreResult
-from refbank.vectors import check_channel_axis, reshape_to_rows
+from refbank.vectors import reshape_to_rows
 
 _CHUNK_BYTES = 32 * 2**20
 _MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
@@ -69,9 +69,8 @@ def _apply_grid(shape: tuple[int, ...], grid: tuple[int, int]) -> tuple[int, ...
     )
 
 
-def _check_single_grid(shape: tuple[int, ...], file: Path) -> None:
+def _warn_of_flattened_batch(shape: tuple[int, ...], file: Path) -> None:
     """Check an array of three axes that has no --grid, and so is read as one (H, W, C) part."""
-    check_channel_axis(shape, str(file))
     if shape[0] > 1 and shape[1] >= _MIN_FLATTENED_PATCH_COUNT:
         print(
             f"warning: {file} is read as one part of {shape[0]} x {shape[1]} patches; if it is a "
@@ -129,13 +128,20 @@ def score_file(
     """
     check_array_paths([output], file)
     array = read_array(file)
-    rows = reshape_to_rows(array, name=str(file))
+    # --grid confirms the layout of three axes.
+    has_confirmed_layout = grid is not None and array.ndim == 3
+    rows = reshape_to_rows(
+        array.reshape(math.prod(array.shape[:2]), array.shape[2])
+        if has_confirmed_layout
+        else array,
+        name=str(file),
+    )
     if len(rows) == 0:
         raise InvalidInputError(f"{file} is empty; expected at least one row")
     if heat_map is None and threshold is not None:
         raise InvalidInputError("--threshold applies only to --heat-map")
     if grid is None and array.ndim == 3:
-        _check_single_grid(array.shape, file)
+        _warn_of_flattened_batch(array.shape, file)
     shape = array.shape if grid is None else _apply_grid(array.shape, grid)
     write_heat_maps = None
     if heat_map is not None:

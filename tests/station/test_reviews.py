@@ -84,3 +84,19 @@ def test_an_upload_beyond_the_review_quota_is_sent_again(line, monkeypatch):
         assert [upload.is_stored for upload in station.get_state().held_uploads] == [False]
         assert [receipt.row_count for receipt in sync_without_approval(line, station)] == [5]
         assert station.get_state().held_uploads == []
+
+
+def test_a_rejection_spares_the_batches_of_acknowledged_contributions(line, far_patches):
+    line.create_part_type(capacity=5000)
+    line.publish_vectors(line.sample_patches(2000))
+    with line.open_station(upload_vectors_per_hour=200) as station:
+        healthy_id = station.add_approved_patches(line.sample_patches(400))
+        assert len(sync_without_approval(line, station)) == 1
+        faulty_id = station.add_approved_patches(far_patches[:180])
+        assert sync_without_approval(line, station) == []
+        (held,) = station.get_state().held_uploads
+        assert held.batch_ids == [healthy_id, faulty_id]
+        line.client.reject_contribution(line.part_type, held.contribution_id)
+        (receipt,) = sync_without_approval(line, station)
+        assert 100 < receipt.row_count <= 180  # the healthy rest, without the 20 rejected rows
+        assert station.get_state().quarantined_batch_ids == [faulty_id]

@@ -180,10 +180,15 @@ class Delivery:
     ) -> None:
         """Quarantine the batches behind `entries`, and the patches that resemble their rows."""
         cause, rows, novelties = "rejected" if is_rejected else "retracted", [], []
+        batch_ids = {i for entry in entries for i in entry.batch_ids}
+        if is_rejected:
+            # A summary also holds rechecked patches of many older batches. Quarantining those would
+            # keep their acknowledged contributions from being resent after a restore.
+            acknowledged = (e for e in self._outbox.list_entries() if e.receipt is not None)
+            batch_ids -= {i for entry in acknowledged for i in entry.batch_ids}
         for entry in entries:
-            logger.warning(
-                "sequence=%d is %s: quarantining %s", entry.sequence, cause, entry.batch_ids
-            )
+            own_ids = sorted(batch_ids.intersection(entry.batch_ids))
+            logger.warning("sequence=%d is %s: quarantining %s", entry.sequence, cause, own_ids)
             record = records.get(entry.digest)
             if (vectors := self._outbox.read_all_vectors(entry)) is None:
                 vectors = self._download_rows(record)
@@ -199,7 +204,7 @@ class Delivery:
                 Neighborhood(np.concatenate(rows), np.concatenate(novelties), radius)
             )
         with self._database.open_transaction():
-            self._reference_set.quarantine_batches({i for item in entries for i in item.batch_ids})
+            self._reference_set.quarantine_batches(batch_ids)
             for entry in entries:
                 entry.is_retracted = not is_rejected
                 entry.review_state = "rejected" if is_rejected else None

@@ -21,6 +21,7 @@ from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.row_changes import subtract_ids
 from refbank.banks.shards import (
     LoadedShard,
+    build_base,
     combine_deltas,
     read_shard_ids,
     write_base,
@@ -88,21 +89,17 @@ class LayoutWriter:
             )
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
-    def _sample_rows(self, row_ids: VectorIds, limit: int) -> Vectors:
+    def _sample_ids(self, row_ids: VectorIds, limit: int) -> VectorIds:
         limit = min(limit, _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256))
-        return self._read_vectors(np.sort(np.random.default_rng(0).permutation(row_ids)[:limit]))
+        return np.sort(np.random.default_rng(0).permutation(row_ids)[:limit])
 
     def index_shard(self, row_ids: VectorIds, bank_row_ids: VectorIds) -> ShardLayout:
-        index = ExactIndex.build(
-            self._read_vectors(row_ids),
-            row_ids=row_ids,
-            thread_count=self._thread_count,
-            query_sample=self._sample_rows(bank_row_ids, COMPONENT_SAMPLE_ROWS),
-        )
+        sample_ids = self._sample_ids(bank_row_ids, COMPONENT_SAMPLE_ROWS)
+        index = build_base(self._read_vectors, row_ids, sample_ids, self._thread_count)
         if self._keeps_disk_reserve:
             byte_count = sum(array.nbytes for array in index.get_arrays().values())
             check_spare_space(self._blobs.directory, byte_count)
-        layout = write_base(self._blobs, index)
+        layout = write_base(self._blobs, index, sample_ids)
         if self._shard_cache is not None:
             self._shard_cache[layout.base] = LoadedShard(layout, index)
         return layout
@@ -122,7 +119,7 @@ class LayoutWriter:
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
         router = train_router(
-            self._sample_rows(row_ids, len(row_ids)),
+            self._read_vectors(self._sample_ids(row_ids, len(row_ids))),
             self._part_type.shard_count,
             self._thread_count,
         )

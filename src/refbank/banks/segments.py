@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import struct
 from collections.abc import Mapping
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -52,27 +52,48 @@ def encode_segment(kind: str, arrays: Mapping[str, NDArray[Any]]) -> list[bytes 
     return chunks
 
 
+class ArrayExtent(NamedTuple):
+    """Where an array is in its segment."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    start: int
+    stop: int
+
+
+def decode_segment_header(prefix: bytes | memoryview) -> tuple[str, dict[str, ArrayExtent], int]:
+    """Return the kind, the arrays and the size of the segment that begins with `prefix`."""
+    if len(prefix) < _PREFIX.size or prefix[: len(_MAGIC)] != _MAGIC:
+        raise InvalidInputError("the blob is not a refbank segment")
+    _, format_version, header_length = _PREFIX.unpack_from(prefix)
+    check_format_version(format_version, SEGMENT_FORMAT_VERSION, "the segment")
+    offset, extents = _PREFIX.size + header_length, {}
+    try:
+        header = msgspec.json.decode(prefix[_PREFIX.size : offset], type=_Header)
+    except DECODE_ERRORS as error:
+        raise InvalidInputError(f"the segment is malformed: {error}") from error
+    for array in header.arrays:
+        size = math.prod(array.shape) * int(array.dtype[2])
+        extents[array.name] = ArrayExtent(array.dtype, array.shape, offset, offset + size)
+        offset += size + -size % ALIGNMENT_BYTES
+    return header.kind, extents, offset
+
+
 def decode_segment(content: bytes | memoryview, kind: str) -> Arrays:
     """Return views of the arrays in `content`."""
-    if len(content) < _PREFIX.size or content[: len(_MAGIC)] != _MAGIC:
-        raise InvalidInputError(f"the blob is not a refbank segment; expected kind={kind!r}")
-    _, format_version, header_length = _PREFIX.unpack_from(content)
-    check_format_version(format_version, SEGMENT_FORMAT_VERSION, f"the {kind} segment")
-    offset, arrays = _PREFIX.size + header_length, {}
-    try:
-        header = msgspec.json.decode(content[_PREFIX.size : offset], type=_Header)
-        for array in header.arrays:
-            values = np.frombuffer(content, array.dtype, math.prod(array.shape), offset)
-            arrays[array.name] = values.reshape(array.shape)
-            offset += values.nbytes + -values.nbytes % ALIGNMENT_BYTES
-    except (*DECODE_ERRORS, ValueError, OverflowError) as error:
-        raise InvalidInputError(f"the {kind} segment is malformed: {error}") from error
-    if header.kind != kind or offset != len(content):
+    stored_kind, extents, size = decode_segment_header(content)
+    if stored_kind != kind or size != len(content):
         raise InvalidInputError(
-            f"the segment has kind={header.kind!r:.80} and {len(content)} bytes; expected "
-            f"kind={kind!r} and {offset} bytes"
+            f"the segment has kind={stored_kind!r:.80} and {len(content)} bytes; expected "
+            f"kind={kind!r} and {size} bytes"
         )
-    return arrays
+    try:
+        return {
+            name: np.frombuffer(content, dtype, math.prod(shape), start).reshape(shape)
+            for name, (dtype, shape, start, _) in extents.items()
+        }
+    except (ValueError, OverflowError) as error:
+        raise InvalidInputError(f"the {kind} segment is malformed: {error}") from error
 
 
 def write_segment(blobs: BlobStore, kind: str, **arrays: NDArray[Any]) -> str:

@@ -2,21 +2,22 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from refbank.banks.row_changes import subtract_ids
-from refbank.banks.segments import read_segment, write_segment
+from refbank.banks.segments import encode_segment, read_segment, write_segment
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import ShardLayout
 from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
-_BASE_KIND = "shard-base"
-_DELTA_KIND = "shard-delta"
+BASE_KIND = "shard-base"
+DELTA_KIND = "shard-delta"
+SAMPLE_IDS_NAME = "sample_ids"
 
 
 @dataclass(frozen=True)
@@ -25,8 +26,34 @@ class LoadedShard:
     index: ExactIndex  # its row IDs are vector IDs
 
 
-def write_base(blobs: BlobStore, index: ExactIndex) -> ShardLayout:
-    digest = write_segment(blobs, _BASE_KIND, **index.get_arrays())
+def build_base(
+    read_vectors: Callable[[VectorIds], Vectors],
+    row_ids: VectorIds,
+    sample_ids: VectorIds,
+    thread_count: int,
+) -> ExactIndex:
+    """Index the ascending `row_ids` for queries like the rows `sample_ids`.
+
+    The result does not depend on `thread_count`, so a subscriber can repeat the call.
+    """
+    return ExactIndex.build(
+        read_vectors(row_ids),
+        row_ids=row_ids,
+        thread_count=thread_count,
+        query_sample=read_vectors(sample_ids),
+    )
+
+
+def encode_base(index: ExactIndex, sample_ids: VectorIds | None) -> list[bytes | memoryview]:
+    """With the `sample_ids` of `build_base`, the segment names all that it was built from."""
+    sample = {} if sample_ids is None else {SAMPLE_IDS_NAME: sample_ids}
+    return encode_segment(BASE_KIND, index.get_arrays() | sample)
+
+
+def write_base(
+    blobs: BlobStore, index: ExactIndex, sample_ids: VectorIds | None = None
+) -> ShardLayout:
+    digest = blobs.write(encode_base(index, sample_ids))
     return ShardLayout(base=digest, row_count=index.row_count, base_row_count=index.row_count)
 
 
@@ -39,7 +66,7 @@ def write_delta(
 ) -> ShardLayout:
     """Return `layout` with one more delta."""
     digest = write_segment(
-        blobs, _DELTA_KIND, vectors=added_vectors, added=added_ids, removed=removed_ids
+        blobs, DELTA_KIND, vectors=added_vectors, added=added_ids, removed=removed_ids
     )
     return ShardLayout(
         base=layout.base,
@@ -54,7 +81,7 @@ def combine_deltas(
     blobs: BlobStore, digests: Sequence[str]
 ) -> tuple[Vectors, VectorIds, VectorIds]:
     """Return the net effect of consecutive deltas: added vectors, their IDs and removed IDs."""
-    deltas = [read_segment(blobs, digest, _DELTA_KIND) for digest in digests]
+    deltas = [read_segment(blobs, digest, DELTA_KIND) for digest in digests]
     added, removed = (np.concatenate([d[name] for d in deltas]) for name in ("added", "removed"))
     ids, positions, inverse = np.unique(
         np.concatenate([added, removed]), return_index=True, return_inverse=True
@@ -66,7 +93,7 @@ def combine_deltas(
 
 def read_shard_ids(blobs: BlobStore, layout: ShardLayout) -> VectorIds:
     """Return the ascending vector IDs of the shard's rows, without indexing its deltas."""
-    ids = ExactIndex.from_arrays(read_segment(blobs, layout.base, _BASE_KIND)).get_row_ids()
+    ids = ExactIndex.from_arrays(read_segment(blobs, layout.base, BASE_KIND)).get_row_ids()
     if not layout.deltas:
         return ids
     _, added_ids, removed_ids = combine_deltas(blobs, layout.deltas)
@@ -85,7 +112,7 @@ def load_shard(
     if previous is not None and layout.list_blobs()[: len(loaded)] == loaded:
         index, deltas = previous.index, layout.deltas[len(previous.layout.deltas) :]
     else:
-        index = backend.load_index(read_segment(blobs, layout.base, _BASE_KIND))
+        index = backend.load_index(read_segment(blobs, layout.base, BASE_KIND))
         deltas = layout.deltas
     if deltas:
         index = backend.update_index(

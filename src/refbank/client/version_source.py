@@ -9,6 +9,7 @@ import math
 import random
 import time
 from collections.abc import Iterable
+from weakref import WeakValueDictionary
 
 from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
@@ -21,7 +22,9 @@ from refbank.scoring.local.downloads import (
     RemoteBlob,
     WrongBytesError,
     compute_max_blob_bytes,
+    retry_while_pending,
 )
+from refbank.scoring.local.reconstruction import Reconstructor
 from refbank.scoring.local.source import HeadNotice
 from refbank.storage.blobs import BlobStore
 
@@ -55,6 +58,8 @@ class ClusterVersionSource:
         self._head: HeadResponse | None = None
         self._head_url: str | None = None  # the node that sent it
         self._penalty_ends: dict[str, float] = {}
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
+        self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count=1)
 
     def _penalize_node(self, url: str, seconds: float) -> None:
         self._penalty_ends[url] = max(self._penalty_ends.get(url, 0.0), time.monotonic() + seconds)
@@ -174,7 +179,9 @@ class ClusterVersionSource:
 
         async def fetch_remaining() -> None:
             for digest in remaining:
-                await self._fetch_blob(digest)
+                async with self._locks.setdefault(digest, asyncio.Lock()):
+                    if digest not in self._blobs:  # A reconstruction may have fetched it.
+                        await self._fetch_blob(digest)
 
         await gather_or_cancel(fetch_remaining() for _ in range(_CONCURRENT_TRANSFER_COUNT))
 
@@ -209,10 +216,11 @@ class ClusterVersionSource:
         return RemoteBlob(self._connection.transport, url, path, max_bytes)
 
     async def _fetch_from_site(self, download: Download, url: str) -> None:
+        remote = self._create_remote_blob(url, download.digest)
         retry_until, retried_bytes = 0.0, -1
         while True:
             try:
-                return await download.fetch_blob(self._create_remote_blob(url, download.digest))
+                return await retry_while_pending(lambda: download.fetch_blob(remote))
             except UnavailableError as error:
                 if download.written_bytes > retried_bytes:
                     retry_until = time.monotonic() + _SITE_RETRY_SECONDS
@@ -225,9 +233,8 @@ class ClusterVersionSource:
 
     async def _fetch_from_center(self, download: Download, url: str) -> str | None:
         """Return None with the blob stored, or early, a node of this site that has recovered."""
-        fetch = asyncio.create_task(
-            download.fetch_blob(self._create_remote_blob(url, download.digest))
-        )
+        remote = self._create_remote_blob(url, download.digest)
+        fetch = asyncio.create_task(self._reconstructor.fetch_blob(download, remote))
         recovery = asyncio.create_task(self._wait_for_site_node(download))
         try:
             await asyncio.wait([fetch, recovery], return_when=asyncio.FIRST_COMPLETED)

@@ -4,18 +4,22 @@ from __future__ import annotations
 
 import asyncio
 import re
-from collections.abc import AsyncGenerator, Callable
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
 
-from refbank.errors import InvalidInputError, UnavailableError
+from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.messages import PartType
 from refbank.protocol.transport import Transport
 from refbank.storage.blobs import BlobStore
 from refbank.storage.partial_blobs import PartialBlob
 
+ChunkReader = Callable[[int], AsyncGenerator[bytes]]  # from an offset to the end
+
 _IDLE_TIMEOUT_SECONDS = 20.0
 _TRANSFER_TIMEOUT_SECONDS = 3600.0
+_MAX_PENDING_SECONDS = 300.0
 _WRITE_BYTES = 2**20
 _CONTENT_RANGE = re.compile(r"bytes (\d{1,15})-\d{1,15}/(\d{1,15})")
 
@@ -27,6 +31,18 @@ class WrongBytesError(UnavailableError):
 def compute_max_blob_bytes(part_type: PartType) -> int:
     """Return a generous bound on a segment's size, so that a faulty node cannot fill the disk."""
     return 2**28 + part_type.capacity * (12 * part_type.dimension + 1024)
+
+
+async def retry_while_pending(fetch: Callable[[], Awaitable[None]]) -> None:
+    """Repeat `fetch` while a relay answers, each time after a wait, that it is still at work."""
+    deadline = time.monotonic() + _MAX_PENDING_SECONDS
+    while True:
+        try:
+            return await fetch()
+        except OverloadedError:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(0.1)
 
 
 @dataclass
@@ -78,9 +94,10 @@ class Download:
         self.written_bytes = 0
         self.restart_count = 0  # each restart invalidates the bytes written before it
 
-    async def fetch_blob(self, remote: RemoteBlob) -> None:
+    async def fetch_blob(self, remote: RemoteBlob, read_chunks: ChunkReader | None = None) -> None:
         """Continue the transfer from `remote`, and store the blob durably.
 
+        `read_chunks` replaces the remote's own method, unless its result is wrong.
         Raises UnavailableError or NotFoundError, and keeps the progress unless it is wrong.
         """
         while True:
@@ -88,7 +105,7 @@ class Download:
             start = max(await asyncio.to_thread(self.partial.create_file) - 1, 0)
             self.written_bytes = start
             try:
-                await self._write_chunks(remote, remote.read_chunks(start))
+                await self._write_chunks(remote, (read_chunks or remote.read_chunks)(start))
                 if await asyncio.to_thread(self.partial.commit):
                     return
             except (WrongBytesError, InvalidInputError):  # or the file is longer than the blob
@@ -96,8 +113,10 @@ class Download:
             self.size, self.written_bytes = None, 0
             self.restart_count += 1
             self._report_progress()
-            if start == 0:  # Otherwise, another node or the local disk may be at fault.
+            # Otherwise, another node or the local disk may be at fault.
+            if start == 0 and read_chunks is None:
                 raise WrongBytesError(f"{remote.url} sent wrong bytes for blob {self.digest}")
+            read_chunks = None
 
     async def _write_chunks(self, remote: RemoteBlob, chunks: AsyncGenerator[bytes]) -> None:
         async def write_buffer() -> None:

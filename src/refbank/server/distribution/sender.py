@@ -13,9 +13,10 @@ from typing import cast
 from aiohttp import web
 from aiohttp.http import StreamWriter
 
-from refbank.errors import InvalidInputError, UnavailableError
+from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.scoring.local.downloads import Download
 from refbank.server.concurrency import SingleFlight
+from refbank.server.distribution.cache import record_request
 from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
 from refbank.server.ledger.archive import Archive
 from refbank.storage.partial_blobs import PartialBlob
@@ -80,7 +81,7 @@ class BlobSender:
         if (download := get_download()) is not None:
             return download.size or 0, download
         if not fetch.done():
-            raise UnavailableError(f"blob {digest} has not arrived from the storage nodes yet")
+            raise OverloadedError(f"this node is still fetching or rebuilding blob {digest}")
         fetch.result()
         return (await asyncio.to_thread(path.stat)).st_size, None
 
@@ -88,6 +89,8 @@ class BlobSender:
         self, request: web.Request, archive: Archive, digest: str
     ) -> web.StreamResponse:
         """Fetch the blob if it is absent. The receiver verifies it, and resumes after a cut."""
+        if not archive.is_in_group:
+            await asyncio.to_thread(record_request, archive.store.blobs)
         size, download = await self._open_blob(archive, digest)
         start, stop = parse_range(request.headers.get("Range", "bytes=0-"), size)
         response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})

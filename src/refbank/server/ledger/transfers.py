@@ -8,10 +8,17 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
 from typing import TypeVar, TypeVarTuple
 
+from refbank.cores import count_available_cores
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
-from refbank.scoring.local.downloads import Download, RemoteBlob, compute_max_blob_bytes
+from refbank.scoring.local.downloads import (
+    Download,
+    RemoteBlob,
+    compute_max_blob_bytes,
+    retry_while_pending,
+)
+from refbank.scoring.local.reconstruction import Reconstructor
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import Signal, SingleFlight
@@ -37,6 +44,8 @@ class BlobFetcher:
         # Outside the storage group's sites, transfers resume and can be read while they arrive.
         self.downloads: dict[str, Download] = {}
         self.progress = Signal()
+        thread_count = max(count_available_cores() // 2, 1)
+        self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
 
     def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
         """Return the one task that fetches `digest`. `progress` is notified when it has ended."""
@@ -115,7 +124,11 @@ class BlobFetcher:
         path = f"/internal/part-types/{self._part_type}/blobs/{digest}?relay={int(is_relay)}"
         max_bytes = compute_max_blob_bytes(self._catalog.part_types[self._part_type])
         remote = RemoteBlob(self._transport, member.url, path, max_bytes)
-        await self.downloads[digest].fetch_blob(remote)
+        download = self.downloads[digest]
+        if is_relay:
+            await retry_while_pending(lambda: download.fetch_blob(remote))
+        else:
+            await self._reconstructor.fetch_blob(download, remote)
 
     async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
         async with self._transport.open_response(

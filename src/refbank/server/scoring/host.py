@@ -10,6 +10,7 @@ from refbank.scoring.local.memory import MemoryGuard
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
+from refbank.server.distribution.cache import select_relayed_blobs
 from refbank.server.ledger.archives import Archives
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import Demand
@@ -109,9 +110,12 @@ class ShardHost:
     async def delete_cached_blobs(self) -> None:
         """Spare the blobs of unfinished loads, unless the disk is full."""
         state = self._peers.get_state(self._peers.member)
-        for name in await asyncio.to_thread(self._archives.list_cached_names):
+        names = await asyncio.to_thread(self._archives.list_cached_names)
+        stores = {name: (await self._archives.open_archive(name)).store.blobs for name in names}
+        relayed = await asyncio.to_thread(select_relayed_blobs, stores)
+        for name in names:
             if self._has_plan and not (name in self._loading and state and state.can_write):
-                await (await self.open_replica(name)).delete_cached_blobs()
+                await (await self.open_replica(name)).delete_cached_blobs(relayed.get(name, ()))
 
     def _list_held_shards(self, name: str) -> set[int]:
         replica = self.replicas.get(name)

@@ -18,11 +18,11 @@ from refbank.scoring.local.threads import run_at_low_priority
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
+from refbank.server.distribution.cache import delete_other_blobs
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.storage.blobs import MissingBlobError
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
-_CACHED_BLOB_SECONDS = 120.0
 
 
 class BankReplica(Subscriber):
@@ -120,16 +120,10 @@ class BankReplica(Subscriber):
             _UNUSED_SECONDS, RETAINED_VERSION_COUNT, pinned, lacks_memory=lacks_memory
         )
 
-    async def delete_cached_blobs(self) -> None:
+    async def delete_cached_blobs(self, relayed_digests: Collection[str] = ()) -> None:
         """Outside the storage group every blob is a cache; keep those of loaded versions."""
-        blobs = self.archive.store.blobs
         kept = {d for loaded in self._versions.values() for d in loaded.manifest.list_blobs()}
+        kept.update(relayed_digests, self.archive.fetcher.downloads)
         if self.current is not None:
             kept.update(self.archive.compaction.list_reserved_blobs(self.current.manifest))
-
-        def delete_blobs() -> None:
-            for digest in set(blobs.list_digests()) - kept:
-                if time.time() - blobs.get_path(digest).stat().st_mtime > _CACHED_BLOB_SECONDS:
-                    blobs.delete(digest)
-
-        await asyncio.to_thread(delete_blobs)
+        await asyncio.to_thread(delete_other_blobs, self.archive.store.blobs, kept)

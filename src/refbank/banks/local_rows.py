@@ -1,0 +1,93 @@
+"""Finds the manifests and rows that a store of replica blobs holds, without loading a shard."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.banks.segments import ArrayExtent, decode_segment_header
+from refbank.banks.shards import BASE_KIND, DELTA_KIND
+from refbank.errors import InvalidInputError
+from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.storage.blobs import BlobStore
+from refbank.vectors import VectorIds, Vectors
+
+HEADER_BYTES = 2**13  # holds any segment's header
+_ID_ARRAY_NAMES = {BASE_KIND: "row_ids", DELTA_KIND: "added"}
+_MANIFEST_PREFIX = b'{"format_version":'
+_MAX_MANIFEST_BYTES = 2**22
+_READ_ROW_COUNT = 2**14
+
+
+def _read_prefixes(blobs: BlobStore) -> Iterator[tuple[Path, bytes]]:
+    for path in map(blobs.get_path, blobs.list_digests()):
+        with contextlib.suppress(FileNotFoundError):
+            with path.open("rb") as file:
+                prefix = file.read(HEADER_BYTES)
+            yield path, prefix
+
+
+def list_stored_manifests(blobs: BlobStore) -> list[Manifest]:
+    """Return the intact manifests in `blobs`, newest first."""
+    manifests = []
+    for path, prefix in _read_prefixes(blobs):
+        with contextlib.suppress(FileNotFoundError, InvalidInputError):
+            if prefix.startswith(_MANIFEST_PREFIX) and path.stat().st_size < _MAX_MANIFEST_BYTES:
+                manifests.append(manifest := decode_manifest(path.read_bytes()))
+                if manifest.digest != path.name:
+                    manifests.pop()
+    return sorted(manifests, key=lambda manifest: -manifest.version)
+
+
+def find_row_arrays(
+    kind: str, extents: dict[str, ArrayExtent]
+) -> tuple[ArrayExtent, ArrayExtent] | None:
+    """Return a shard segment's IDs and their vectors; None for any other segment."""
+    ids, vectors = extents.get(_ID_ARRAY_NAMES.get(kind, "")), extents.get("vectors")
+    if ids is None or vectors is None or (ids.dtype, vectors.dtype) != ("<i8", "<f4"):
+        return None
+    is_valid = len(vectors.shape) == 2 and ids.shape == vectors.shape[:1] and min(vectors.shape)
+    return (ids, vectors) if is_valid else None
+
+
+class LocalRows:
+    """The rows in a store's segments. They are not verified, so check what is made from them."""
+
+    def __init__(self, blobs: BlobStore, kinds: Collection[str], dimension: int) -> None:
+        self._dimension = dimension
+        self._segments: list[tuple[Path, ArrayExtent]] = []
+        id_arrays = [np.empty(0, np.int64)]
+        for path, prefix in _read_prefixes(blobs):
+            with contextlib.suppress(FileNotFoundError, InvalidInputError):
+                kind, extents, size = decode_segment_header(prefix)
+                arrays = find_row_arrays(kind, extents) if kind in kinds else None
+                if arrays and arrays[1].shape[1] == dimension and path.stat().st_size == size:
+                    ids, vectors = arrays
+                    id_arrays.append(np.fromfile(path, "<i8", ids.shape[0], offset=ids.start))
+                    self._segments.append((path, vectors))
+        # A row's number counts through all segments.
+        self._first_numbers = np.cumsum([len(ids) for ids in id_arrays])
+        self._ids, self._numbers = np.unique(np.concatenate(id_arrays), return_index=True)
+
+    def contains_rows(self, ids: VectorIds) -> NDArray[np.bool_]:
+        if len(self._ids) == 0:
+            return np.zeros(len(ids), np.bool_)
+        return np.equal(self._ids[np.searchsorted(self._ids[:-1], ids)], ids)
+
+    def read_vectors(self, ids: VectorIds) -> Vectors:
+        """Every ID must be present. Raises OSError if its segment has since been deleted."""
+        numbers = self._numbers[np.searchsorted(self._ids, ids)]
+        order = np.argsort(numbers)
+        bounds = np.searchsorted(numbers[order], self._first_numbers)
+        result = np.empty((len(ids), self._dimension), np.float32)
+        for index, (path, vectors) in enumerate(self._segments):
+            # Each mapping is short-lived, so that the file does not count as resident memory.
+            for start in range(bounds[index], bounds[index + 1], _READ_ROW_COUNT):
+                targets = order[start : min(start + _READ_ROW_COUNT, bounds[index + 1])]
+                stored = np.memmap(path, "<f4", "r", vectors.start, vectors.shape)
+                result[targets] = stored[numbers[targets] - self._first_numbers[index]]
+        return result

@@ -58,6 +58,7 @@ class ClusterVersionSource:
         self._head: HeadResponse | None = None
         self._head_url: str | None = None  # the node that sent it
         self._penalty_ends: dict[str, float] = {}
+        self._failing_since: dict[str, float] = {}  # for the nodes of this site
         self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count=1)
 
@@ -217,14 +218,17 @@ class ClusterVersionSource:
 
     async def _fetch_from_site(self, download: Download, url: str) -> None:
         remote = self._create_remote_blob(url, download.digest)
-        retry_until, retried_bytes = 0.0, -1
         while True:
+            written_bytes = download.written_bytes
             try:
-                return await retry_while_pending(lambda: download.fetch_blob(remote))
+                await retry_while_pending(lambda: download.fetch_blob(remote))
+                self._failing_since.pop(url, None)
+                return
             except UnavailableError as error:
-                if download.written_bytes > retried_bytes:
-                    retry_until = time.monotonic() + _SITE_RETRY_SECONDS
-                    retried_bytes = download.written_bytes
+                if download.written_bytes > written_bytes + 1:
+                    self._failing_since.pop(url, None)
+                failing_since = self._failing_since.setdefault(url, time.monotonic())
+                retry_until = failing_since + _SITE_RETRY_SECONDS
                 is_final = isinstance(error, WrongBytesError) or time.monotonic() > retry_until
                 next_url = next((other for other in self._list_urls() if other != url), "")
                 if is_final or self._is_at_site(next_url):
@@ -250,4 +254,5 @@ class ClusterVersionSource:
                     with contextlib.suppress(RefbankError):
                         await self._create_remote_blob(url, download.digest).read_bytes(0, 1)
                         self._penalty_ends.pop(url, None)
+                        self._failing_since.pop(url, None)
                         return url

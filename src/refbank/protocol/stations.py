@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -10,6 +10,7 @@ from msgspec import Meta
 from refbank.protocol.limits import MAX_SEQUENCE
 
 REPORT_INTERVAL_SECONDS = 60.0
+MAX_REASON_LENGTH = 300
 # The largest valid residual_radius. It says that nothing bounds the patches behind a contribution.
 UNKNOWN_RESIDUAL_RADIUS = 1e30
 
@@ -23,6 +24,9 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     version: _Version | None = None  # the station's floor
     needs_recalibration: bool = False
     has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
+    scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
+    scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None
+    loaded_version: _Version | None = None  # of its replica
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

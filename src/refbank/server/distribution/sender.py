@@ -12,6 +12,7 @@ from typing import cast
 
 from aiohttp import web
 from aiohttp.http import StreamWriter
+from prometheus_client import Counter
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.scoring.local.downloads import Download
@@ -27,6 +28,7 @@ _UPSTREAM_TIMEOUT_SECONDS = 15.0  # below the receiver's timeout
 _RECEIVER_TIMEOUT_SECONDS = 60.0
 # While the node scores, all transfers together occupy its event loop for at most this share.
 _LOOP_SHARE = 0.1
+_SENT_BYTES = Counter("refbank_replica_sent_bytes", "Blobs sent to subscribers and plant nodes.")
 _RANGE = re.compile(r"bytes=(\d{1,15})-(\d{0,15})")
 
 
@@ -47,7 +49,6 @@ class BlobSender:
         self._verifications = SingleFlight()
         self._verified_at: dict[str, float] = {}
         self._turn, self._rest_seconds = asyncio.Lock(), 0.0
-        self.sent_bytes = 0
 
     async def _verify_blob(self, archive: Archive, digest: str) -> None:
         """Remove a corrupt copy, which would send every subscriber to the center."""
@@ -142,7 +143,7 @@ class BlobSender:
                 for offset in range(0, len(content), _WRITE_BYTES):
                     await self._write_chunk(writer, memoryview(content)[offset:][:_WRITE_BYTES])
             remaining = remaining[len(content) :]
-            self.sent_bytes += len(content)
+            _SENT_BYTES.inc(len(content))
 
     async def _write_chunk(self, writer: StreamWriter, chunk: memoryview) -> None:
         """Write one chunk of all transfers in each iteration of the loop, so parts get between."""

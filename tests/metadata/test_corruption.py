@@ -119,8 +119,9 @@ async def test_corruption_of_a_running_member_is_detected(create_cluster, monkey
         values = await cluster.write_values(node, "committed")
         await cluster.wait_for_progress(node)
         flip_occurrences(get_database_path(node), b"number 10")
-        while not node.repair_count:
-            await cluster.check_values(values, node)
+        async with asyncio.timeout(180):
+            while not node.repair_count:
+                await cluster.check_values(values, node)
         await cluster.wait_until_admitted(node)
         assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
 

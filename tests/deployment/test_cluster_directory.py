@@ -17,7 +17,6 @@ from refbank.deployment.topology import (
     parse_address,
 )
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import verify_cluster_token
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
 
 NODES = [
@@ -69,7 +68,7 @@ def test_bundle_is_self_contained(tmp_path):
     for member in members:
         config = read_node_config(tmp_path / "moved" / member.node_id / "node.toml")
         assert config.members == members and config.member == member
-        assert verify_cluster_token(config.read_secret(), token).role == "admin"
+        assert config.read_keyring().authenticate_caller(token, {}, ()).credential.role == "admin"
         assert (config.data_directory / BOOTSTRAP_MARKER_NAME).exists() == bool(member.group)
     assert [member.group for member in members] == ["main", "main", "main", None]
     assert [member.voting for member in members] == [True, True, True, False]

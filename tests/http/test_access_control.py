@@ -202,14 +202,23 @@ def test_secrets_stay_private_and_revocation_survives_restarts(tls_cluster, crea
 
     config = read_node_config(tls_cluster.get_config_path(0))
     signatures = [token.rpartition("~")[2] for token in (tls_cluster.admin_token, issued.token)]
-    secrets = [config.read_secret(), config.private_key.read_text().splitlines()[1], *signatures]
+    secrets = [
+        config.read_secrets().cluster_secret,
+        config.private_key.read_text().splitlines()[1],
+        *signatures,
+    ]
     command_lines = str([process.cmdline() for process in list_processes(tls_cluster)])
     assert not any(secret in command_lines for secret in secrets)
     for index in range(tls_cluster.node_count):
         tls_cluster.pause_node(index)
     for path in tls_cluster.directory.path.rglob("*"):
         assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path
-        if path.is_file() and path.name not in ("cluster.secret", "node.key", "client.toml"):
+        if path.is_file() and path.name not in (
+            "cluster.secret",
+            "keys.json",
+            "node.key",
+            "client.toml",
+        ):
             content = path.read_bytes()
             assert not any(secret.encode() in content for secret in secrets), path
     for index in range(tls_cluster.node_count):

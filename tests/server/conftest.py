@@ -12,6 +12,7 @@ from refbank.errors import UnavailableError
 from refbank.protocol.ledger import ContributionQuery, LedgerChunk, LedgerEntry, Retraction
 from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
 from refbank.protocol.messages import Member, PartType
+from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
@@ -77,7 +78,12 @@ class GroupNode:
             estimate_seconds=lambda _, tail: [0.0] * len(tail.contributions),
             pending={},
         )
-        self.ingest = Ingest(self.archive, self.coordinator, self._backlog, ReceiptSigner("secret"))
+        self.ingest = Ingest(
+            self.archive,
+            self.coordinator,
+            self._backlog,
+            ReceiptSigner(lambda: SigningKey("secret")),
+        )
         self.after_merge = AsyncMock()
 
     def get_state(self, member):

@@ -8,6 +8,7 @@ import pytest
 from refbank import errors
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.reviews import HeldContribution, Rejection
+from refbank.protocol.signatures import SigningKey
 from refbank.server.api.review_responses import RESEND_DELAY_SECONDS, ResendDelays
 from refbank.server.ledger import ingest_decision as limits
 from refbank.server.ledger.ingest_decision import (
@@ -124,7 +125,7 @@ def test_held_uploads_leave_disk_space_to_acknowledgements():
 
 
 def test_signature_is_valid_only_for_its_contribution_and_key():
-    signer, other = ReceiptSigner("secret"), ReceiptSigner("other secret")
+    signer, other = (ReceiptSigner(lambda s=s: SigningKey(s)) for s in ("secret", "other secret"))
     signature, public_keys = signer.sign_contribution("a"), [other.public_key, signer.public_key]
     assert verify_signature(public_keys, "a", signature)
     assert not verify_signature(public_keys, "b", signature)

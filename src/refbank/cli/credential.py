@@ -79,7 +79,9 @@ def create_credential(
     ca_certificate = read_config_file(config, ClientConfig).ca_certificate
     if ca_certificate is not None:
         write_file_atomically(certificate_path, ca_certificate.read_bytes())
-    site_urls = [member.url for member in members if member.site == site]
+    # An endpoint receives the whole token, and a scoring-only node must not get an administrator's.
+    trusted = [m for m in members if role != "admin" or not m.is_scoring_only]
+    site_urls = [member.url for member in trusted if member.site == site]
     storage_urls = [m.url for m in members if m.group is not None or m.is_spare]
     write_config_file(
         config_path,

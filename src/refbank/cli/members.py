@@ -48,7 +48,7 @@ NewNodeIdOption = Annotated[
 ]
 
 
-def _open_cluster(directory: Path) -> ClusterDirectory:
+def open_cluster(directory: Path) -> ClusterDirectory:
     cluster = ClusterDirectory(directory)
     if any(member.is_spare for member in cluster.read_description().members):
         with open_client(cluster.client_config_path) as client:
@@ -81,6 +81,7 @@ def _plan_member(
         )
     check_members([*others, member])
     check_member_names(member, others)
+    cluster.keys.check_new_member(member)
     if (bundle_directory := cluster.get_bundle_directory(member.node_id)).exists():
         raise ConflictError(f"{bundle_directory} exists; choose another --node-id")
     if len({is_loopback_host(get_host(m)) for m in [*others, member]}) > 1:
@@ -159,7 +160,7 @@ def add_node(
         scoring=scoring,
         voting=voting,
     )
-    cluster = _open_cluster(directory)
+    cluster = open_cluster(directory)
     member = _plan_member(cluster, spec)
     sizes = count_group_nodes(cluster.read_description().members)
     if member.group is not None and member.group not in sizes and not new_group:
@@ -181,7 +182,7 @@ def remove_node(
     as_json: JsonOption = False,
 ) -> None:
     """Remove a running or dead node, once the others hold its data. Its files stay."""
-    cluster = _open_cluster(directory)
+    cluster = open_cluster(directory)
     _unregister_member(cluster, _get_member(cluster, node_id), is_replaced=False)
     cluster.remove_member(node_id)
     cluster.update_client_endpoints()
@@ -202,7 +203,7 @@ def replace_node(
     as_json: JsonOption = False,
 ) -> None:
     """Remove a node, and add a new one with the same roles, site and group."""
-    cluster = _open_cluster(directory)
+    cluster = open_cluster(directory)
     old = _get_member(cluster, node_id)
     spec = msgspec.structs.replace(
         parse_address(address or urlsplit(old.url).netloc),

@@ -23,12 +23,13 @@ from refbank.deployment.certificates import (
     issue_node_certificate,
     renew_node_certificate,
 )
+from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
 from refbank.errors import ConflictError, NotFoundError
 from refbank.files import create_directory, write_file_atomically
 from refbank.formats import FormatHeader, check_format_version
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import issue_credential
+from refbank.protocol.credentials import create_credential, sign_token
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
@@ -60,6 +61,11 @@ def write_config_file(path: Path, config: object) -> None:
     write_file_atomically(path, msgspec.toml.encode(_convert_to_toml(config), enc_hook=str))
 
 
+def _list_admin_endpoints(members: Sequence[Member]) -> list[str]:
+    """An endpoint receives the whole token, so no scoring-only node is among them."""
+    return [member.url for member in members if not member.is_scoring_only]
+
+
 class ClusterDirectory:
     def __init__(self, path: Path | str) -> None:
         self.path = Path(path).absolute()
@@ -67,7 +73,7 @@ class ClusterDirectory:
         self.ca_certificate_path = self.path / "ca.crt"
         self._description_path = self.path / "cluster.toml"
         self._authority_key_path = self.path / "authority" / "ca.key"
-        self._secret_path = self.path / "authority" / "cluster.secret"
+        self.keys = ClusterKeys(self.path / "authority")
 
     def get_bundle_directory(self, node_id: str) -> Path:
         return self.path / "nodes" / validate_name(node_id, "node_id")
@@ -98,9 +104,8 @@ class ClusterDirectory:
                 raise ConflictError(
                     f"{self.path / name} exists; a new cluster needs a directory without one"
                 )
-        authority, cluster_secret = create_authority(), secrets.token_hex(32)
-        create_directory(self._secret_path.parent)
-        write_file_atomically(self._secret_path, f"{cluster_secret}\n".encode())
+        authority = create_authority()
+        self.keys.create_secret()
         write_file_atomically(self._authority_key_path, authority.private_key)
         write_file_atomically(self.ca_certificate_path, authority.certificate)
         description = ClusterDescription(
@@ -114,8 +119,8 @@ class ClusterDirectory:
             if member.group is not None:
                 write_file_atomically(data_directory / BOOTSTRAP_MARKER_NAME, b"")
         client_config = ClientConfig(
-            endpoints=tuple(member.url for member in members),
-            token=issue_credential(cluster_secret, "admin", "admin").token,
+            endpoints=tuple(_list_admin_endpoints(members)),
+            token=self._sign_admin_token(),
             ca_certificate=Path(self.ca_certificate_path.name),
         )
         write_config_file(self.client_config_path, client_config)
@@ -129,6 +134,7 @@ class ClusterDirectory:
         description = self.read_description()
         members = [*description.members, member]
         check_members(members)
+        self.keys.check_new_member(member)
         bundle_directory = self.get_bundle_directory(member.node_id)
         if bundle_directory.exists():
             raise ConflictError(f"{bundle_directory} exists; choose another node_id")
@@ -151,8 +157,24 @@ class ClusterDirectory:
     def update_client_endpoints(self) -> None:
         """Make the administrator's client configuration list the current members."""
         config = msgspec.toml.decode(self.client_config_path.read_bytes())
-        endpoints = [member.url for member in self.read_description().members]
+        endpoints = _list_admin_endpoints(self.read_description().members)
         write_config_file(self.client_config_path, {**config, "endpoints": endpoints})
+
+    def _sign_admin_token(self) -> str:
+        return sign_token(self.keys.read_signing_key(), create_credential("admin", "admin"))
+
+    def renew_admin_token(self) -> None:
+        self.update_client_endpoints()
+        config = msgspec.toml.decode(self.client_config_path.read_bytes())
+        write_config_file(self.client_config_path, {**config, "token": self._sign_admin_token()})
+
+    def rewrite_secret_files(self) -> None:
+        """Bring the secret file in each member's bundle up to date with `keys`."""
+        for member in self.read_description().members:
+            directory = self.get_bundle_directory(member.node_id)
+            path = directory / "node.secret"
+            path = path if path.exists() else directory / "cluster.secret"
+            write_file_atomically(path, self.keys.encode_secret_file(member))
 
     def update_node_config(self, node_id: str, overrides: Mapping[str, object]) -> None:
         """Set fields of a node's configuration; None restores a field's default."""
@@ -190,8 +212,9 @@ class ClusterDirectory:
         }
         directory = self.get_bundle_directory(member.node_id)
         create_directory(directory / "data")
+        secret_name = "node.secret" if member.is_scoring_only else "cluster.secret"
         for field, name, content in (
-            ("secret_file", "cluster.secret", self._secret_path.read_bytes()),
+            ("secret_file", secret_name, self.keys.encode_secret_file(member)),
             ("ca_certificate", "ca.crt", authority.certificate),
             ("certificate", "node.crt", key_pair.certificate),
             ("private_key", "node.key", key_pair.private_key),

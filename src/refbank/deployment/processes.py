@@ -23,8 +23,8 @@ import psutil
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.files import create_directory
-from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Member
+from refbank.protocol.node_tokens import Audience
 from refbank.server.config import read_node_config
 
 STARTUP_TIMEOUT_SECONDS = 180.0
@@ -188,9 +188,9 @@ class NodeProcess:
 
     def is_admitted(self) -> bool:
         """Return whether the node is healthy and also counts toward majorities."""
-        secret = read_node_config(self.config_path).read_secret()
-        token = issue_credential(secret, "node", self.member.node_id).token
-        state = self._read_path("/internal/state", {"Authorization": f"Bearer {token}"})
+        keyring = read_node_config(self.config_path).read_keyring()
+        headers = keyring.create_headers(Audience(self.member.node_id, self.member.url))
+        state = self._read_path("/internal/state", dict(headers))
         return state is not None and msgspec.json.decode(state)["admitted"] and self.is_healthy()
 
     def create_error(self, problem: str) -> UnavailableError:

@@ -135,7 +135,7 @@ class _Recovery:
 
     async def _check_own_cluster(self) -> None:
         """Refuse a disk of another cluster than the one that runs at the members' addresses."""
-        survey, own = Survey(self._config), IdentityReport(identity=self._identity)
+        survey, own = Survey(self._config, self._catalog), IdentityReport(identity=self._identity)
         try:
             reports = await survey.collect_reports(self._catalog.list_members(), own)
         finally:
@@ -282,7 +282,8 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
             f"data_directory={config.data_directory} is empty; choose a node whose disk survived, "
             "or restore a backup"
         )
-    transport = create_node_transport(config)
+    catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+    transport = create_node_transport(config, catalog)
     # The new store is renamed into position, so it is built on the same file system.
     sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
     parent = sqlite_file.parent if sqlite_file else config.data_directory

@@ -15,10 +15,11 @@ import msgspec
 from refbank.concurrency import cancel_tasks
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.cluster_tracker import ClusterTracker
+from refbank.protocol.credentials import derive_scoring_token
 from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
-from refbank.protocol.transport import Transport
+from refbank.protocol.transport import Transport, format_bearer_header
 
 T = TypeVar("T")
 
@@ -44,9 +45,9 @@ class Connection:
             raise InvalidInputError(f"endpoints={endpoints!r}; expected http:// or https:// URLs")
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
-        self.cluster = ClusterTracker()
+        self.token, self.cluster = token.strip(), ClusterTracker()
         try:
-            self.transport = Transport(token.strip(), ca_certificate, self.cluster)
+            self.transport = Transport(self._create_authorization, ca_certificate, self.cluster)
         except OSError as error:
             raise InvalidInputError(
                 f"cannot load ca_certificate={ca_certificate}: {error}"
@@ -55,6 +56,11 @@ class Connection:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._answered_at: dict[str, float] = {}
         self._group_urls: dict[str, list[str]] = {}
+
+    def _create_authorization(self, url: str) -> dict[str, str]:
+        """A replica that a route names may be a plant's node, which could misuse a whole token."""
+        is_endpoint = url in self.endpoints
+        return format_bearer_header(self.token if is_endpoint else derive_scoring_token(self.token))
 
     async def _probe_node(self, url: str) -> None:
         with contextlib.suppress(UnavailableError):

@@ -4,13 +4,13 @@
     rb1~ROLE~SUBJECT~CREDENTIAL_ID~HMAC                      (release 0.2.0)
 
 CLAIMS is base64url JSON, and SIGNATURE covers all that precedes it. PROOF is a random value whose
-digest is among the claims. Without it, the token is a *scoring token*, which permits only scoring.
+digest is among the claims. Without it, the token is a *scoring token*, which permits only scoring
+and replication. A client sends nothing more to nodes that are not among its endpoints.
 """
 
 from __future__ import annotations
 
 import base64
-import functools
 import hmac
 import secrets
 from collections.abc import Collection
@@ -32,6 +32,7 @@ class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     proof_digest: str
     part_types: tuple[str, ...] | None = None
     may_replicate: bool = False
+    holder_key: str | None = None  # of a node's token; see node_tokens.py
 
 
 def may_access_part_type(credential: Credential, part_type: str) -> bool:
@@ -76,19 +77,20 @@ def create_credential(
     )
 
 
-def _compute_digest(text: str) -> str:
-    return blake3(text.encode()).hexdigest(16)
+def compute_token_digest(text: str) -> str:
+    return blake3(text.encode(errors="replace")).hexdigest(16)
 
 
 def _format_prefix(token_format: str, credential: Credential) -> str:
     return f"{token_format}~{credential.role}~{credential.subject}~{credential.credential_id}"
 
 
-def sign_token(key: SigningKey, credential: Credential) -> str:
+def sign_token(key: SigningKey, credential: Credential, holder_key: str | None = None) -> str:
     proof = secrets.token_hex(16)
     claims = Claims(
         public_key=key.public_key,
-        proof_digest=_compute_digest(proof),
+        proof_digest=compute_token_digest(proof),
+        holder_key=holder_key,
         part_types=credential.part_types,
         may_replicate=credential.may_replicate,
     )
@@ -106,12 +108,21 @@ def sign_legacy_token(cluster_secret: str, credential: Credential) -> str:
 def issue_credential(cluster_secret: str, role: Role, subject: str) -> IssuedCredential:
     credential = create_credential(role, subject)
     return IssuedCredential(
-        credential=credential, token=sign_legacy_token(cluster_secret, credential)
+        credential=credential, token=sign_token(SigningKey(cluster_secret), credential)
     )
 
 
 def is_legacy_token(token: str) -> bool:
     return token.startswith(_LEGACY_FORMAT + "~")
+
+
+def is_scoring_token(token: str) -> bool:
+    return token.endswith(".")
+
+
+def derive_scoring_token(token: str) -> str:
+    """Return `token` without its proof. One of release 0.2.0 has none, and stays as it is."""
+    return token.rpartition(".")[0] + "." if token.startswith(_FORMAT + "~") else token
 
 
 def _parse_token(token: str) -> tuple[Credential, Claims | None]:
@@ -139,8 +150,8 @@ def read_public_key(token: str) -> str | None:
     return None if claims is None else claims.public_key
 
 
-def verify_token(public_keys: Collection[str], token: str) -> Credential:
-    """Return the credential in a token that one of `public_keys` has signed."""
+def verify_token(public_keys: Collection[str], token: str) -> tuple[Credential, Claims]:
+    """Return the content of a token or scoring token that one of `public_keys` has signed."""
     credential, claims = _parse_token(token)
     signed, _, proof = token.rpartition(".")
     signed, _, signature = signed.rpartition(".")
@@ -149,10 +160,10 @@ def verify_token(public_keys: Collection[str], token: str) -> Credential:
         and token.isascii()
         and claims.public_key in public_keys
         and verify_signature(claims.public_key, "token", signed.encode(), signature)
-        and hmac.compare_digest(_compute_digest(proof), claims.proof_digest)
+        and (not proof or compute_token_digest(proof) == claims.proof_digest)
     ):
         raise AuthenticationError(INVALID_TOKEN_MESSAGE)
-    return credential
+    return credential, claims
 
 
 def verify_legacy_token(cluster_secret: str, token: str) -> Credential:
@@ -162,11 +173,3 @@ def verify_legacy_token(cluster_secret: str, token: str) -> Credential:
     ):
         raise AuthenticationError(INVALID_TOKEN_MESSAGE)
     return credential
-
-
-@functools.lru_cache(maxsize=16_384)
-def verify_cluster_token(cluster_secret: str, token: str) -> Credential:
-    """Return the credential in `token`. The caller checks the revocation list."""
-    if is_legacy_token(token):
-        return verify_legacy_token(cluster_secret, token)
-    return verify_token([SigningKey(cluster_secret).public_key], token)

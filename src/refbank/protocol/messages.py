@@ -20,7 +20,7 @@ ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
 PartTypeNames = Annotated[
     tuple[str, ...], Meta(min_length=1, max_length=MAX_CREDENTIAL_PART_TYPE_COUNT)
 ]
-Role = Literal["admin", "station", "reader", "node"]
+Role = Literal["admin", "station", "reader", "node", "scorer"]  # scorer: a scoring-only node
 
 GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
 
@@ -76,6 +76,10 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     @property
     def is_voter(self) -> bool:
         return self.voting and self.group is not None
+
+    @property
+    def is_scoring_only(self) -> bool:
+        return self.group is None and self.scoring
 
     @property
     def is_spare(self) -> bool:

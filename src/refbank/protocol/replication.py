@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.heads import SignedHead
 from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.messages import PartType, Text
 
@@ -32,5 +33,6 @@ class HeadResponse(msgspec.Struct, frozen=True, kw_only=True):
     part_type: PartType
     version: int  # 0 before the first version
     digest: str  # of the manifest; empty before the first version
+    signed: SignedHead  # the same three fields and the cluster's identity; trust only these
     age_seconds: float | None  # since a quorum last confirmed it; None if none has
     sources: tuple[Source, ...]  # the nodes that this subscriber should ask, best first

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import socket
 import ssl
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 from typing import Any, Protocol, TypeVar, cast
@@ -24,6 +24,7 @@ from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
 T = TypeVar("T")
 Chunks = Sequence[bytes | memoryview]
 Query = Mapping[str, str | int | float | None]
+Authenticator = Callable[[str], Mapping[str, str]]  # returns the headers for a node's URL
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 10}
@@ -104,6 +105,10 @@ class _ChunkPayload(aiohttp.Payload):
         return b"".join(self._value).decode(encoding, errors)
 
 
+def format_bearer_header(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
 def create_error(response: ErrorResponse) -> errors.RefbankError:
     if response.code == ForeignNodeError.code:
         return ForeignNodeError(response.message)
@@ -141,12 +146,12 @@ class Transport:
 
     def __init__(
         self,
-        token: str,
+        token: str | Authenticator,
         ca_certificate: Path | str | None = None,
         guard: ClusterGuard | None = None,
     ) -> None:
         self._guard = guard
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._token = token
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
@@ -154,10 +159,14 @@ class Transport:
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
-    def _add_cluster_header(self, headers: Mapping[str, str] | None) -> Mapping[str, str] | None:
-        if self._guard is None or (cluster_id := self._guard.cluster_id) is None:
-            return headers
-        return {**(headers or {}), CLUSTER_ID_HEADER: cluster_id}
+    def _create_headers(self, url: str, extra_headers: Mapping[str, str] | None) -> dict[str, str]:
+        headers, token = dict(extra_headers or {}), self._token
+        # A forwarded request has its caller's credential, and nothing of the forwarding node's.
+        if "Authorization" not in headers:
+            headers |= format_bearer_header(token) if isinstance(token, str) else token(url)
+        if self._guard is not None and (cluster_id := self._guard.cluster_id) is not None:
+            headers[CLUSTER_ID_HEADER] = cluster_id
+        return headers
 
     async def _check_response(self, url: str, response: aiohttp.ClientResponse) -> None:
         observed = read_cluster_header(response.headers)
@@ -175,7 +184,6 @@ class Transport:
                     ssl=self._ssl,
                     keepalive_timeout=IDLE_SECONDS,
                 ),
-                headers=self._headers,
                 cookie_jar=aiohttp.DummyCookieJar(),
                 skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
                 read_bufsize=2**20,
@@ -209,7 +217,7 @@ class Transport:
                     url + path,
                     params={k: v for k, v in (query or {}).items() if v is not None},
                     data=body if message is None else msgspec.json.encode(message),
-                    headers=self._add_cluster_header(headers),
+                    headers=self._create_headers(url, headers),
                     timeout=timeout,
                     allow_redirects=False,
                 ) as response,
@@ -231,8 +239,8 @@ class Transport:
     async def _open_stream(self, url: str, path: str) -> PooledStream:
         response = await self._get_session().get(
             url + path,
-            headers=self._add_cluster_header(
-                {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
+            headers=self._create_headers(
+                url, {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
             ),
             timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
             allow_redirects=False,

@@ -13,6 +13,7 @@ from refbank.errors import InvalidInputError
 from refbank.protocol.config_files import read_config_file
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
+from refbank.server.keyring import Keyring, NodeSecrets, read_node_secrets
 
 # `refbank cluster init` writes this empty file into each data directory. It is the only thing
 # that permits a node to create a new metadata cluster, and the node removes it once it has joined.
@@ -29,7 +30,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     # Shared by the bundles of one `cluster init`; None in those of release 0.2.0.
     deployment_id: str | None = None
     data_directory: Path
-    secret_file: Path  # the cluster secret, which signs all tokens
+    secret_file: Path  # see keyring.py
     # etcd always requires these for mutual TLS; HTTP uses them if this node's URL is https.
     ca_certificate: Path
     certificate: Path
@@ -55,14 +56,24 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def member(self) -> Member:
         return next(member for member in self.members if member.node_id == self.node_id)
 
-    def read_secret(self) -> str:
-        return self.secret_file.read_text().strip()
+    def read_secrets(self) -> NodeSecrets:
+        return read_node_secrets(self.secret_file)
+
+    def read_keyring(self) -> Keyring:
+        return Keyring(self.read_secrets(), self.node_id)
 
     def check_files(self) -> None:
-        """Refuse an incomplete bundle. With an empty secret, anyone could sign a token."""
+        """Refuse an incomplete bundle. A scoring-only node's secret file serves no other node."""
         for field in ("secret_file", "ca_certificate", "certificate", "private_key"):
             if not (path := getattr(self, field)).read_bytes().strip():
                 raise InvalidInputError(f"{field}={path} is empty")
+        credential = self.read_keyring().credential
+        is_own = self.member.is_scoring_only and credential.subject == self.node_id
+        if credential.role == "scorer" and not is_own:
+            raise InvalidInputError(
+                f"secret_file={self.secret_file} is that of the scoring-only node "
+                f"{credential.subject!r}; node_id={self.node_id!r} needs the file of its own bundle"
+            )
 
 
 def format_etcd_urls(node_url: str) -> tuple[str, str]:

@@ -51,7 +51,7 @@ logger = logging.getLogger(__name__)
 
 class Node:
     def __init__(self, config: NodeConfig) -> None:
-        self.config, self.cluster_secret = config, config.read_secret()
+        self.config, self.keyring = config, config.read_keyring()
         self.is_draining, self._boot_id = False, secrets.token_hex(4)
         self._has_kernels = False
         core_count = count_available_cores()
@@ -62,8 +62,10 @@ class Node:
             path.unlink()
         self.disk = DiskMonitor(config.data_directory)
 
-        self.transport = create_node_transport(config)
-        self.catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self.catalog = Catalog(
+            config.data_directory / CATALOG_FILE_NAME, config.members, self.keyring
+        )
+        self.transport = create_node_transport(config, self.catalog)
         self.peers = Peers(config.member, self.catalog, self.transport, self.get_state)
         has_storage = config.member.group is not None
         self._store = (

@@ -109,8 +109,8 @@ class AdministrationApi:
 
     async def create_credential(self, request: web.Request) -> web.Response:
         message = await read_message(request, CredentialRequest)
-        secret = self._node.cluster_secret
-        issued = await administration.create_credential(self._coordinator, secret, message)
+        keyring = self._node.keyring
+        issued = await administration.create_credential(self._coordinator, keyring, message)
         return create_json_response(issued)
 
     async def revoke_credential(self, request: web.Request) -> web.Response:
@@ -131,6 +131,7 @@ class AdministrationApi:
                 f"the body's node_id={member.node_id!r} differs from the path's"
             )
         assert self._node.rejoin is not None
+        administration.check_scorer_is_not_revoked(self._node.catalog, self._node.keyring, member)
         await self._node.rejoin.add_member(member)
         return await self._announce_members()
 
@@ -138,6 +139,7 @@ class AdministrationApi:
         node_id = validate_name(request.match_info["node_id"], "node_id")
         assert self._node.rejoin is not None
         query = parse_parameters(request.query, RemovalQuery)
+        await administration.revoke_scorer(self._coordinator, self._node.keyring, node_id)
         await self._node.rejoin.remove_member(node_id, is_replaced=query.is_replaced)
         return await self._announce_members()
 

@@ -16,13 +16,12 @@ from refbank.errors import (
     ReviewError,
     UnavailableError,
 )
-from refbank.protocol.credentials import verify_cluster_token
 from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
-from refbank.server.api.authorization import authorize_call
+from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
@@ -49,6 +48,7 @@ from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.identity.survey import IDENTITY_PATH
+from refbank.server.keyring import Caller
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
 
@@ -59,25 +59,28 @@ _SCORE_WAIT_SECONDS, _UPLOAD_WAIT_SECONDS = 0.5, 30.0  # for that memory
 logger = logging.getLogger(__name__)
 
 
-def _authenticate_request(node: Node, request: web.Request) -> Credential:
+def _authenticate_request(node: Node, request: web.Request) -> Caller:
     header = request.headers.get("Authorization", "")
     scheme, _, token = header.partition(" ")
     # Browsers resend Basic credentials by themselves, so those must never authorize a change.
     if scheme.lower() == "basic" and request.method == "GET":
         with contextlib.suppress(ValueError):
             token = BasicAuth.decode(header).password
-    credential = verify_cluster_token(node.cluster_secret, token.strip())
+    own_urls = list_own_urls(node.config.member, node.catalog)
+    caller = node.keyring.authenticate_caller(token, request.headers, own_urls)
+    credential = caller.credential
     node.check_revocation(credential)
     connection = cast(Connection, request.protocol)
     connection.set_credential(credential)
     if request.match_info.get("credential_id") == credential.credential_id:
         connection.clear_credential()  # A credential that revokes itself still gets the response.
-    return credential
+    return caller
 
 
 def _check_cluster(node: Node, request: web.Request, credential: Credential) -> None:
     """Refuse a request that is meant for another cluster, before it has any effect."""
-    cluster_id, is_node = request.headers.get(CLUSTER_ID_HEADER), credential.role == "node"
+    cluster_id = request.headers.get(CLUSTER_ID_HEADER)
+    is_node = credential.role in ("node", "scorer")
     # Clients may omit the header. A node that omits it from a message runs release 0.2.0.
     if cluster_id is None and not (is_node and request.method != "GET"):
         return
@@ -102,9 +105,11 @@ async def _list_members_in_scope(
 
 def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
-        credential = request[CREDENTIAL_KEY] = _authenticate_request(node, request)
-        authorize_call(credential, endpoint, request.match_info.get("part_type"))
+        caller = _authenticate_request(node, request)
+        credential = request[CREDENTIAL_KEY] = caller.credential
+        authorize_call(caller, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
+        check_audience(caller, node.config.member, endpoint.path)
         if endpoint.roles != NODES:
             check_body_size(request, endpoint.max_body_bytes)
             node.check_readiness()
@@ -118,7 +123,7 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
                 body = await read_body(request, endpoint.max_body_bytes)
                 return await forward_request(node, request, members, body)
         # Internal handlers watch the disk themselves, and a scoring connection outlives a stall.
-        if endpoint.roles == NODES or endpoint.path == SHARD_SCORES_PATH:
+        if endpoint.roles == NODES or endpoint.is_long_lived or endpoint.path == SHARD_SCORES_PATH:
             return await endpoint.handler(request)
         return await node.disk.watch_request(endpoint.handler(request))
 

@@ -4,11 +4,15 @@ from __future__ import annotations
 
 import msgspec
 
-from refbank.errors import AuthenticationError
+from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.credentials import check_part_type_access, may_access_part_type
-from refbank.protocol.messages import ClusterStatus, Credential
+from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
-from refbank.server.api.routes import Endpoint
+from refbank.server.api.routes import PART_TYPE, Endpoint
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import HEARTBEAT_PATH
+from refbank.server.identity.survey import IDENTITY_PATH
+from refbank.server.keyring import Caller
 from refbank.server.problems import list_problems
 
 # These name no part type in their path, and apply a credential's part types themselves or hold no
@@ -16,11 +20,56 @@ from refbank.server.problems import list_problems
 _FILTERED_PATHS = frozenset(
     {"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, "/", "/dashboard.js", "/dashboard.css"}
 )
+# All that a scoring token may call.
+_SCORING_PATHS = frozenset(
+    {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
+)
+# All that a scoring-only node may call with its own credential. Only a heartbeat changes anything.
+SCORER_CALLS = frozenset(
+    {
+        ("POST", HEARTBEAT_PATH),
+        *(("GET", path) for path in _SCORING_PATHS),
+        ("GET", IDENTITY_PATH),
+        ("GET", "/internal/state"),
+        ("GET", "/internal/report"),
+        ("GET", "/internal/catalog"),
+        ("GET", "/internal/part-types/{part_type}/blobs/{digest}"),
+        ("GET", PART_TYPE + "/versions/{version}/manifest"),
+        ("GET", PART_TYPE + "/versions/{version}/router"),
+    }
+)
 
 
-def authorize_call(credential: Credential, endpoint: Endpoint, part_type: str | None) -> None:
+def list_own_urls(own: Member, catalog: Catalog) -> tuple[str, str]:
+    """Return the URLs at which peers address the node whose bundle lists it as `own`."""
+    return own.url, catalog.members.get(own.node_id, own).url
+
+
+def check_audience(caller: Caller, own: Member, path: str) -> None:
+    """Refuse a token that an earlier node at this URL may have received.
+
+    A sender with an outdated member list can still learn the current one from a storage node.
+    """
+    if caller.audience is None or caller.audience.node_id == own.node_id:
+        return
+    if path != IDENTITY_PATH and (path != HEARTBEAT_PATH or own.is_scoring_only):
+        raise UnavailableError(
+            f"the token is for node_id={caller.audience.node_id!r:.80}, but node {own.node_id} "
+            "listens at this address"
+        )
+
+
+def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) -> None:
     """`part_type` is the one in the request's path."""
-    if credential.role not in endpoint.roles:
+    credential = caller.credential
+    if caller.is_scoring_token and endpoint.path not in _SCORING_PATHS:
+        raise AuthenticationError(
+            f"the token lacks its last part, so it may not call {endpoint.method} {endpoint.path}"
+        )
+    is_scorer_call = (
+        credential.role == "scorer" and (endpoint.method, endpoint.path) in SCORER_CALLS
+    )
+    if credential.role not in endpoint.roles and not is_scorer_call:
         raise AuthenticationError(
             f"role={credential.role!r} may not call {endpoint.method} {endpoint.path}"
         )

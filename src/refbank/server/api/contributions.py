@@ -68,7 +68,7 @@ class AdmissionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ContributionApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._signer = node, ReceiptSigner(node.cluster_secret)
+        self._node, self._signer = node, ReceiptSigner(node.keyring.get_signing_key)
         self._resend_delays = ResendDelays()
 
     def list_endpoints(self) -> list[Endpoint]:

@@ -9,12 +9,17 @@ from typing import cast
 
 from aiohttp import web
 
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.limits import validate_digest
-from refbank.server.api.requests import BINARY_TYPE, create_json_response, read_message
+from refbank.server.api.requests import (
+    BINARY_TYPE,
+    CREDENTIAL_KEY,
+    create_json_response,
+    read_message,
+)
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.cluster.catalog import CatalogUpdate
-from refbank.server.cluster.peers import Heartbeat
+from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
 from refbank.server.identity.survey import IDENTITY_PATH
 from refbank.server.ledger.archive import Archive, StoreRequest
@@ -35,7 +40,7 @@ class InternalApi:
         part_type = "/internal/part-types/{part_type}"
         rejoin_routes = self._node.rejoin.routes if self._node.rejoin else []
         return [
-            Endpoint("POST", "/internal/heartbeats", self.answer_heartbeat, NODES),
+            Endpoint("POST", HEARTBEAT_PATH, self.answer_heartbeat, NODES),
             Endpoint("GET", IDENTITY_PATH, self.get_identity, NODES),
             Endpoint("GET", "/internal/state", self.get_state, NODES),
             Endpoint("GET", "/internal/report", self.get_report, NODES),
@@ -55,7 +60,12 @@ class InternalApi:
         return await self._node.disk.watch_request(opening)
 
     async def answer_heartbeat(self, request: web.Request) -> web.Response:
-        heartbeat = await read_message(request, Heartbeat)
+        heartbeat, credential = await read_message(request, Heartbeat), request[CREDENTIAL_KEY]
+        if credential.role == "scorer" and heartbeat.state.node_id != credential.subject:
+            raise AuthenticationError(
+                f"node {credential.subject} may not send the heartbeat of "
+                f"node_id={heartbeat.state.node_id!r:.80}"
+            )
         return create_json_response(self._node.peers.answer_heartbeat(heartbeat))
 
     async def get_identity(self, _: web.Request) -> web.Response:
@@ -75,7 +85,7 @@ class InternalApi:
 
     async def update_catalog(self, request: web.Request) -> web.Response:
         update = await read_message(request, CatalogUpdate, _MAX_MESSAGE_BYTES)
-        self._node.catalog.apply_update(update)
+        self._node.catalog.apply_peer_update(update)
         await self._node.catalog.save_revocations()
         return web.Response()
 

@@ -45,7 +45,9 @@ class OrphanApi:
     async def restore_orphans(self, request: web.Request) -> web.Response:
         node, message = self._node, await read_message(request, OrphanRequest)
         archive = await node.archives.open_archive(_get_part_type(request))
-        ingest = Ingest(archive, node.coordinator, node.backlog, ReceiptSigner(node.cluster_secret))
+        ingest = Ingest(
+            archive, node.coordinator, node.backlog, ReceiptSigner(node.keyring.get_signing_key)
+        )
         return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
 
     async def discard_orphans(self, request: web.Request) -> web.Response:

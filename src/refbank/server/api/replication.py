@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from aiohttp import web
 
+from refbank.protocol.credentials import check_replica_right
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import HeadQuery
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
-from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
+from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
 from refbank.server.node import Node
 
 
@@ -18,11 +19,12 @@ class ReplicationApi:
     def list_endpoints(self) -> list[Endpoint]:
         head, blob = PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"
         return [
-            Endpoint("GET", head, self.wait_for_head, ADMINISTRATORS, is_long_lived=True),
-            Endpoint("GET", blob, self.send_replica_blob, ADMINISTRATORS, is_long_lived=True),
+            Endpoint("GET", head, self.wait_for_head, EVERYONE, is_long_lived=True),
+            Endpoint("GET", blob, self.send_replica_blob, EVERYONE, is_long_lived=True),
         ]
 
     async def wait_for_head(self, request: web.Request) -> web.Response:
+        check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])
         query = parse_parameters(request.query, HeadQuery)
         part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
         subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
@@ -30,6 +32,7 @@ class ReplicationApi:
         return create_json_response(head)
 
     async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:
+        check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])
         node, digest = self._node, validate_digest(request.match_info["digest"])
         opening = node.archives.open_archive(request.match_info["part_type"])
         archive = await node.disk.watch_request(opening)

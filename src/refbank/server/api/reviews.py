@@ -26,7 +26,7 @@ def _get_contribution_id(request: web.Request) -> str:
 
 class ReviewApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._signer = node, ReceiptSigner(node.cluster_secret)
+        self._node, self._signer = node, ReceiptSigner(node.keyring.get_signing_key)
         self._approvals = asyncio.Semaphore(_CONCURRENT_APPROVAL_COUNT)
 
     def list_endpoints(self) -> list[Endpoint]:

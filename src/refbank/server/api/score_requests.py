@@ -19,7 +19,7 @@ _BYTES_PER_PATCH = 256  # the search's state, the result and its encoding
 
 
 def create_options(extension: Extension, credential: Credential, patch_count: int) -> CallOptions:
-    if extension.caller is not None and credential.role != "node":
+    if extension.caller is not None and credential.role not in ("node", "scorer"):
         raise AuthenticationError(f"role={credential.role!r} may not name another caller")
     seconds = extension.timeout_seconds
     return CallOptions(

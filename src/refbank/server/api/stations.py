@@ -62,9 +62,9 @@ class StationApi:
             Endpoint("GET", changes, self.list_station_changes, EVERYONE, "group"),
             Endpoint("GET", vectors, self.export_retracted_vectors, EVERYONE, "group"),
             Endpoint(
-                "PUT", report, self.send_station_report, CONTRIBUTORS, "any", _MAX_REPORT_BYTES
+                "PUT", report, self.send_station_report, CONTRIBUTORS, "group", _MAX_REPORT_BYTES
             ),
-            Endpoint("GET", reports, self.list_station_reports, READERS),
+            Endpoint("GET", reports, self.list_station_reports, READERS, "group"),
             Endpoint("PUT", internal + "/{station_id}", self.collect_report, NODES),
             Endpoint("GET", internal, self.list_collected_reports, NODES),
         ]

@@ -15,14 +15,15 @@ from refbank.protocol.messages import (
     Credential,
     CredentialRequest,
     IssuedCredential,
+    Member,
     PartType,
     PartTypeRequest,
     PartTypeSettings,
 )
-from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.keyring import Keyring, derive_scorer_credential
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
 
@@ -84,7 +85,7 @@ async def configure_part_type(
 
 
 async def create_credential(
-    coordinator: Coordinator, cluster_secret: str, request: CredentialRequest
+    coordinator: Coordinator, keyring: Keyring, request: CredentialRequest
 ) -> IssuedCredential:
     if request.role == "admin" and request.part_types is not None:
         raise InvalidInputError(
@@ -94,10 +95,7 @@ async def create_credential(
     credential = credentials.create_credential(
         request.role, request.subject, request.part_types, request.may_replicate
     )
-    token = credentials.sign_legacy_token(cluster_secret, credential)
-    if request.part_types is not None or request.may_replicate:
-        token = credentials.sign_token(SigningKey(cluster_secret), credential)
-    issued = IssuedCredential(credential=credential, token=token)
+    issued = IssuedCredential(credential=credential, token=keyring.issue_token(credential))
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
     while True:
@@ -145,3 +143,21 @@ async def revoke_credential(
     # announced only to its part type's nodes.
     await coordinator.announce_changes((0, 0))
     return revoked
+
+
+async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str) -> None:
+    """Revoke the credential of `node_id`, if it is a scoring-only member that has its own."""
+    await coordinator.refresh_catalog()
+    member = coordinator.catalog.members.get(node_id)
+    if member is not None and member.is_scoring_only and not keyring.has_shared_signing_key:
+        credential = derive_scorer_credential(keyring.public_key, node_id)
+        await revoke_credential(coordinator, credential.credential_id, credential)
+
+
+def check_scorer_is_not_revoked(catalog: Catalog, keyring: Keyring, member: Member) -> None:
+    credential = derive_scorer_credential(keyring.public_key, member.node_id)
+    if credential.credential_id in catalog.revoked_ids:
+        raise ConflictError(
+            f"node_id={member.node_id!r} was removed, which revoked its credential for good; "
+            "choose another node_id"
+        )

@@ -13,10 +13,13 @@ import msgspec
 
 from refbank.files import read_checked_file, write_checked_file
 from refbank.formats import decode_record
+from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.concurrency import Signal
+from refbank.server.keyring import Keyring
 from refbank.storage.metadata import Record
 
 T = TypeVar("T")
@@ -71,16 +74,24 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     position: Position
     after_revision: int
     records: dict[str, Record]
+    seal: Seal | None = None  # None from a node of release 0.2.0
 
 
 class Catalog:
-    def __init__(self, path: Path, initial_members: Sequence[Member]) -> None:
-        self._path = path
+    def __init__(
+        self, path: Path, initial_members: Sequence[Member], keyring: Keyring | None = None
+    ) -> None:
+        """Without `keyring`, for reading a stopped node's file, nothing is signed or verified."""
+        self._path, self._keyring = path, keyring
+        self._seal: Seal | None = None  # of the records at `position`
+        self._signed_heads: dict[HeadStatement, SignedHead] = {}
+        self._needs_snapshot = False  # The last update's seal was invalid.
         self._records: dict[str, Record] = {}
         self.position: Position = (0, 0)
         self.changed = Signal()
         self._confirmed_at: float | None = None  # by time.monotonic
         self.members = {member.node_id: member for member in initial_members}
+        self.node_ids_by_url = {member.url: member.node_id for member in initial_members}
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.heads: dict[str, Head] = {}
@@ -90,7 +101,8 @@ class Catalog:
         if (content := read_checked_file(path)) is not None:
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
             self.apply_update(update)
-        self._saved_position, self._saved_revoked_ids = self.position, self.revoked_ids
+            self._seal = self._verify_update(update)
+        self._saved_state, self._saved_revoked_ids = (self.position, self._seal), self.revoked_ids
         self._save_lock = asyncio.Lock()
 
     @property
@@ -120,7 +132,80 @@ class Catalog:
             return None
         after = known[1] if known[0] == self.position[0] else 0
         records = {key: record for key, record in self._records.items() if record.revision > after}
-        return CatalogUpdate(position=self.position, after_revision=after, records=records)
+        if (seal := self._get_seal()) is not None and after and keys.IDENTITY not in records:
+            names = {key.rpartition("/")[2] for key in records}
+            heads = {name: head for name, head in seal.heads.items() if name in names}
+            seal = Seal(signature=seal.signature, heads=heads)
+        return CatalogUpdate(
+            position=self.position, after_revision=after, records=records, seal=seal
+        )
+
+    def _create_head_statement(self, part_type: PartType) -> HeadStatement:
+        head = self.heads.get(part_type.name)
+        version, digest = (head.version, head.digest) if head else (0, "")
+        return HeadStatement(
+            cluster=self.identity, part_type=part_type, version=version, digest=digest
+        )
+
+    def _get_seal(self) -> Seal | None:
+        """Return the seal that came with the records. A storage node creates it on first use."""
+        if self._seal is None and self._keyring and (key := self._keyring.signing_key):
+            statements = map(self._create_head_statement, self.part_types.values())
+            self._signed_heads = {
+                s: self._signed_heads.get(s) or sign_head(key, s) for s in statements
+            }
+            heads = {s.part_type.name: head for s, head in self._signed_heads.items()}
+            self._seal = create_seal(key, self.position, self._records, heads)
+        return self._seal
+
+    def get_signed_head(self, part_type: str) -> SignedHead | None:
+        """Return None on a scoring-only node that no storage node's signature has reached yet."""
+        seal = self._get_seal()
+        return seal.heads.get(part_type) if seal else None
+
+    def get_requested_position(self) -> Position:
+        """Return the position after which this node asks its peers for records."""
+        has_key = self._keyring is None or self._keyring.signing_key is not None
+        is_sealed = has_key or self._seal is not None
+        return self.position if is_sealed and not self._needs_snapshot else (0, 0)
+
+    def _merge_records(self, update: CatalogUpdate) -> dict[str, Record] | None:
+        """Return all records at the update's position, or None if it leaves a gap."""
+        if update.after_revision == 0:
+            return dict(update.records)
+        if update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
+            return self._records | update.records
+        return None
+
+    def _verify_update(self, update: CatalogUpdate) -> Seal | None:
+        """Return the complete seal at the update's position, if it is valid."""
+        records, seal = self._merge_records(update), update.seal
+        if self._keyring is None or records is None or seal is None:
+            return None
+        if update.after_revision and (own := self._get_seal()):
+            seal = Seal(signature=seal.signature, heads=own.heads | seal.heads)
+        is_valid = verify_seal(self._keyring.public_key, update.position, records, seal)
+        return seal if is_valid else None
+
+    def apply_peer_update(self, update: CatalogUpdate | None) -> None:
+        """Like `apply_update`, but only if a storage node has signed the resulting catalog."""
+        if update is None or update.position < self.position or self._merge_records(update) is None:
+            return
+        if update.position == self.position == self.get_requested_position():
+            return
+        seal = self._verify_update(update)
+        if seal is None and self._keyring is not None and not self._keyring.trusts_every_node:
+            if not self._needs_snapshot:
+                logger.warning(
+                    "ignoring a catalog at position=%s without a valid signature", update.position
+                )
+            self._needs_snapshot = True
+            return
+        self._needs_snapshot = False
+        self.apply_update(update)
+        if seal is not None and self.position == update.position:
+            self._seal = seal
+            self.changed.notify()
 
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
@@ -130,21 +215,19 @@ class Catalog:
         )
 
     def apply_update(self, update: CatalogUpdate | None) -> None:
+        """Adopt `update` without verifying it: it is from the store or from this node's disk."""
         if update is None or update.position <= self.position:
             return
         identity = decode_identity(update.records)
         if identity and self.identity and identity.cluster_id != self.identity.cluster_id:
             return
-        if update.after_revision == 0:
-            self._records = dict(update.records)
-        elif update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
-            self._records.update(update.records)
-        else:
+        if (records := self._merge_records(update)) is None:
             return
-        self.position = update.position
+        self._records, self.position, self._seal = records, update.position, None
         if self.has_members_record:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
             self.members = {member.node_id: member for member in members}
+            self.node_ids_by_url = {member.url: member.node_id for member in members}
         self.identity = decode_identity(self._records)
         self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
         self.heads = self._decode_prefix(keys.HEADS, Head)
@@ -162,11 +245,11 @@ class Catalog:
 
     async def save_catalog(self) -> None:
         async with self._save_lock:
-            position, revoked_ids = self.position, self.revoked_ids
-            if self._saved_position != position:
+            state, revoked_ids = (self.position, self._get_seal()), self.revoked_ids
+            if self._saved_state != state and self.position > (0, 0):
                 content = msgspec.json.encode(self.create_update((0, 0)))
                 await asyncio.to_thread(write_checked_file, self._path, content)
-                self._saved_position, self._saved_revoked_ids = position, revoked_ids
+                self._saved_state, self._saved_revoked_ids = state, revoked_ids
 
     async def save_revocations(self) -> None:
         """Return once `revoked_ids` is durable. Other changes wait for the periodic save."""

@@ -130,7 +130,7 @@ class Coordinator:
         for voter in self.peers.list_admitted(self.catalog.list_voters()):
             with contextlib.suppress(UnavailableError):
                 body = await self.peers.call_peer(voter, "GET", "/internal/catalog")
-                self.catalog.apply_update(msgspec.json.decode(body, type=CatalogUpdate | None))
+                self.catalog.apply_peer_update(msgspec.json.decode(body, type=CatalogUpdate | None))
                 return
         raise UnavailableError("no quorum: no voting node could read the catalog")
 

@@ -18,20 +18,37 @@ MAX_CHILD_COUNT = 16
 _PARENT_COUNT = 2  # so that the failure of one node hides no other
 
 
-def list_parents(members: Sequence[Member], node_id: str) -> list[Member]:
-    """Return the voters for the first nodes, and a pair of earlier nodes for each later one.
-
-    Central scoring nodes come first, because a burst of uploads delays the storage nodes' replies,
-    and plants come last. The order is total, so no cycle can form.
+def _sort_non_voters(members: Sequence[Member]) -> list[Member]:
+    """Central scoring nodes come first, because a burst of uploads delays the storage nodes'
+    replies, and plants come last. The order is total, so no cycle can form.
     """
     central_sites = {m.site for m in members if m.group is not None}
     others = [m for m in members if not m.voting]
     others.sort(key=lambda m: (m.site not in central_sites, m.group is not None))
+    return others
+
+
+def _get_parent_indices(index: int) -> range:
+    first_index = _PARENT_COUNT * (index // MAX_CHILD_COUNT - 1)
+    return range(first_index, first_index + _PARENT_COUNT)
+
+
+def list_descendant_ids(members: Sequence[Member], node_id: str) -> set[str]:
+    """Return the nodes below the non-voting node `node_id`."""
+    others, indices = _sort_non_voters(members), set[int]()
+    for index, member in enumerate(others):
+        if member.node_id == node_id or not indices.isdisjoint(_get_parent_indices(index)):
+            indices.add(index)
+    return {others[index].node_id for index in indices} - {node_id}
+
+
+def list_parents(members: Sequence[Member], node_id: str) -> list[Member]:
+    """Return the voters for the first nodes, and a pair of earlier nodes for each later one."""
+    others = _sort_non_voters(members)
     index = next((i for i, member in enumerate(others) if member.node_id == node_id), 0)
     if index < MAX_CHILD_COUNT:
         return [m for m in members if m.voting]
-    first_index = _PARENT_COUNT * (index // MAX_CHILD_COUNT - 1)
-    return others[first_index : first_index + _PARENT_COUNT]
+    return [others[parent_index] for parent_index in _get_parent_indices(index)]
 
 
 class TableChanges(msgspec.Struct, Generic[T], frozen=True, kw_only=True):

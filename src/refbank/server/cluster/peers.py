@@ -28,12 +28,14 @@ from refbank.server.cluster.heartbeat_tree import (
     TableChanges,
     TableReplica,
     VersionedTable,
+    list_descendant_ids,
     list_parents,
 )
 from refbank.server.concurrency import Signal, SingleFlight
 
 T = TypeVar("T")
 
+HEARTBEAT_PATH = "/internal/heartbeats"
 HEARTBEAT_INTERVAL_SECONDS = 0.8
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
@@ -165,12 +167,22 @@ class Peers:
             relayed=self._live_states.list_changes(cursor) if cursor else None,
         )
 
+    def _filter_descendants(
+        self, child_id: str, states: dict[str, NodeState]
+    ) -> dict[str, NodeState]:
+        """A scoring-only node may report only the nodes below it in the tree."""
+        child = self._catalog.members.get(child_id)
+        if not states or (child is not None and not child.is_scoring_only):
+            return states
+        descendant_ids = list_descendant_ids(self._catalog.list_members(), child_id)
+        return {node_id: states[node_id] for node_id in states.keys() & descendant_ids}
+
     def _update_tables(self) -> None:
         direct = {key: state for key in self._direct if (state := self._get_direct_state(key))}
         descendants: dict[str, NodeState] = {}
         for node_id, replica in self._children.items():
             if node_id in direct:
-                descendants |= replica.values
+                descendants |= self._filter_descendants(node_id, replica.values)
         descendants |= {node_id: direct[node_id] for node_id in self._children.keys() & direct}
         if self._descendants.replace_values(descendants) and not self.member.voting:
             self.own_state_changed.notify()
@@ -188,7 +200,7 @@ class Peers:
         cursor = self._uplinks.get(node_id, INITIAL_CURSOR)
         heartbeat = Heartbeat(
             state=self._get_own_state(),
-            position=self._catalog.position,
+            position=self._catalog.get_requested_position(),
             descendants=self._descendants.list_changes(cursor) if is_uplink else None,
             relay_cursor=self._relayed.cursor if is_uplink and self._is_relay(node_id) else None,
         )
@@ -197,7 +209,7 @@ class Peers:
             reply = await self._transport.request_json(
                 member.url,
                 "POST",
-                "/internal/heartbeats",
+                HEARTBEAT_PATH,
                 HeartbeatReply,
                 message=heartbeat,
                 timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
@@ -205,9 +217,12 @@ class Peers:
         except RefbankError:
             self._uplinks.pop(node_id, None)
             return
+        if member.is_scoring_only and reply.state.node_id != node_id:
+            self._uplinks.pop(node_id, None)
+            return
         has_changed = reply.state != self._get_direct_state(reply.state.node_id)
         self._direct[reply.state.node_id] = (reply.state, time.monotonic())
-        self._catalog.apply_update(reply.catalog)
+        self._catalog.apply_peer_update(reply.catalog)
         is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
         if reply.catalog_age_seconds is not None and is_applied:
             self._catalog.record_confirmation(sent_at - reply.catalog_age_seconds)

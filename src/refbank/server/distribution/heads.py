@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
@@ -57,6 +57,8 @@ class HeadFeed:
                 query.wait_seconds,
             )
         head, part_type = catalog.heads.get(name), catalog.part_types.get(name, part_type)
+        if (signed := catalog.get_signed_head(name)) is None:
+            raise UnavailableError(f"this node has no signed head of part_type={name!r} yet")
         sources = list_sources(
             self._list_live_members(), catalog.list_members(), part_type, query.site, subscriber_key
         )
@@ -64,6 +66,7 @@ class HeadFeed:
             part_type=part_type,
             version=head.version if head else 0,
             digest=head.digest if head else "",
+            signed=signed,
             age_seconds=catalog.get_age_seconds(),
             sources=tuple(Source(member.url, member.site) for member in sources),
         )

@@ -71,7 +71,9 @@ def _create_cluster_token(config: NodeConfig, epoch: int) -> str:
     """Return the source of etcd's cluster ID. Members with different IDs exchange no messages."""
     identity = load_identity(config)
     suffix = "" if identity.is_upgraded else f"/{identity.cluster_id}"
-    return blake3(f"etcd/{epoch}/{config.read_secret()}{suffix}".encode()).hexdigest()
+    return blake3(
+        f"etcd/{epoch}/{config.read_secrets().cluster_secret}{suffix}".encode()
+    ).hexdigest()
 
 
 def _list_arguments(

@@ -16,9 +16,9 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import AuthenticationError, ConflictError, RefbankError, UnavailableError
-from refbank.protocol.credentials import verify_cluster_token
 from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
 from refbank.protocol.messages import Member
+from refbank.server.api.authorization import check_audience, list_own_urls
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, decode_identity
@@ -74,10 +74,11 @@ class Gate:
         Raises ConflictError for a disk that no peer could vouch for.
         """
         check_own_disk(config)
-        self._config, self._label, self._survey = config, load_label(config), Survey(config)
+        self._config, self._label, self._keyring = config, load_label(config), config.read_keyring()
         self._has_own_bundle = self._label.deployment_id == config.deployment_id
         self._was_refused = was_refused
         self._catalog = catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self._survey = Survey(config, catalog)
         self._members = catalog.list_members() if self._has_own_bundle else list(config.members)
         self._voters = [member for member in self._members if member.is_voter]
         has_marker = (config.data_directory / BOOTSTRAP_MARKER_NAME).exists()
@@ -112,13 +113,16 @@ class Gate:
     async def _answer_request(self, request: web.Request) -> web.Response:
         try:
             token = request.headers.get("Authorization", "").partition(" ")[2]
-            is_node = verify_cluster_token(self._config.read_secret(), token.strip()).role == "node"
+            own_urls = list_own_urls(self._config.member, self._catalog)
+            caller = self._keyring.authenticate_caller(token, request.headers, own_urls)
         except AuthenticationError:
             return create_error_response(UnavailableError("the node is not ready"))
         try:
-            if is_node and request.path == IDENTITY_PATH:
+            role = None if caller.is_scoring_token else caller.credential.role
+            if role in ("node", "scorer") and request.path == IDENTITY_PATH:
                 return create_json_response(self._create_report())
-            if is_node and request.path == BALLOT_PATH:
+            if role == "node" and request.path == BALLOT_PATH:
+                check_audience(caller, self._config.member, BALLOT_PATH)
                 accepting = self._accept_proposal(await read_message(request, Proposal))
                 return create_json_response(await asyncio.shield(accepting))
             raise UnavailableError(self._reason)

@@ -6,7 +6,6 @@ import shutil
 from pathlib import Path
 
 import msgspec
-from blake3 import blake3
 
 from refbank.errors import ConflictError
 from refbank.files import create_directory, read_checked_file, sync_directory, write_checked_file
@@ -54,7 +53,7 @@ def derive_upgraded_identity(config: NodeConfig) -> ClusterIdentity:
     Every node derives the same one without a quorum, so they can be upgraded one at a time.
     """
     return ClusterIdentity(
-        cluster_id=blake3(f"cluster-id/{config.read_secret()}".encode()).hexdigest(8),
+        cluster_id=config.read_secrets().upgraded_cluster_id,
         authority_digest=compute_authority_digest(config.ca_certificate),
         created_at_ms=0,
     )

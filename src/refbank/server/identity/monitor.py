@@ -110,7 +110,7 @@ class IdentityMonitor:
 
     async def wait_until_outvoted(self) -> None:
         """Return once another cluster prevails. While its own has a quorum, none can."""
-        survey, surveyed_at = Survey(self._config), -math.inf
+        survey, surveyed_at = Survey(self._config, self._catalog), -math.inf
         try:
             while not self.is_outvoted:
                 await asyncio.sleep(_SURVEY_INTERVAL_SECONDS)

@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import random
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from refbank.errors import NotFoundError, RefbankError
-from refbank.protocol.credentials import issue_credential
 from refbank.protocol.identity import (
     CLUSTER_ID_HEADER,
     ClusterIdentity,
@@ -15,7 +14,9 @@ from refbank.protocol.identity import (
     get_cluster_id,
 )
 from refbank.protocol.messages import Member
+from refbank.protocol.node_tokens import Audience
 from refbank.protocol.transport import ClusterGuard, ForeignNodeError, Transport
+from refbank.server.cluster.catalog import Catalog
 from refbank.server.config import NodeConfig
 from refbank.server.identity.label import derive_upgraded_identity, load_identity
 from refbank.server.identity.standing import IdentityReport
@@ -36,21 +37,28 @@ class _OwnClusterGuard:
             )
 
 
-def create_transport(config: NodeConfig, guard: ClusterGuard | None = None) -> Transport:
-    token = issue_credential(config.read_secret(), "node", config.node_id).token
-    return Transport(token, config.ca_certificate, guard)
+def create_transport(
+    config: NodeConfig, catalog: Catalog, guard: ClusterGuard | None = None
+) -> Transport:
+    keyring, initial_ids = config.read_keyring(), {m.url: m.node_id for m in config.members}
+
+    def create_headers(url: str) -> Mapping[str, str]:
+        node_id = catalog.node_ids_by_url.get(url) or initial_ids.get(url, "")
+        return keyring.create_headers(Audience(node_id, url))
+
+    return Transport(create_headers, config.ca_certificate, guard)
 
 
-def create_node_transport(config: NodeConfig) -> Transport:
+def create_node_transport(config: NodeConfig, catalog: Catalog) -> Transport:
     """Return a transport to which every node of another cluster is unreachable."""
-    return create_transport(config, _OwnClusterGuard(load_identity(config)))
+    return create_transport(config, catalog, _OwnClusterGuard(load_identity(config)))
 
 
 class Survey:
     """Asks the voters for their identities; a scoring node that reaches none asks its site."""
 
-    def __init__(self, config: NodeConfig) -> None:
-        self._config, self.transport = config, create_transport(config)
+    def __init__(self, config: NodeConfig, catalog: Catalog) -> None:
+        self._config, self.transport = config, create_transport(config, catalog)
 
     async def _request_report(self, member: Member, own: IdentityReport) -> IdentityReport | None:
         headers = {}

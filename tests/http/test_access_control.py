@@ -54,7 +54,7 @@ def test_only_the_health_check_needs_no_credential(send_request, shared_cluster,
 
 @pytest.mark.parametrize("role", ["station", "reader", "admin"])
 def test_role_reaches_only_its_endpoints(send_request, admin_client, endpoints, role):
-    token = admin_client.create_credential(role, "s1").token
+    token = admin_client.create_credential(role, "s1", may_replicate=True).token
     for endpoint in endpoints:
         if "/internal/" in endpoint.path:
             assert endpoint.roles == {"node"}

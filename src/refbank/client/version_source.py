@@ -14,6 +14,8 @@ from weakref import WeakValueDictionary
 from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.connection import Connection, format_path
+from refbank.protocol.heads import read_head_key, verify_head
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
 from refbank.protocol.transport import NodeUnreachableError
@@ -53,7 +55,7 @@ class ClusterVersionSource:
         self, connection: Connection, part_type: str, blobs: BlobStore, site: str | None
     ) -> None:
         self._connection, self._blobs, self._site = connection, blobs, site
-        self._path = format_path(part_type, "replica")
+        self._part_type, self._path = part_type, format_path(part_type, "replica")
         self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
         self._head: HeadResponse | None = None
         self._head_url: str | None = None  # the node that sent it
@@ -75,11 +77,30 @@ class ClusterVersionSource:
         sources = self._head.sources if self._head else ()
         return any(source.url == url and source.site == self._site for source in sources)
 
+    def _verify_head(self, url: str, public_key: str, head: HeadResponse) -> HeadResponse:
+        """Return `head` if a storage node of this client's cluster has signed what it claims."""
+        try:
+            signed = verify_head(public_key, self._part_type, head.signed)
+            cluster = self._connection.cluster.identity
+            if (
+                (signed.part_type, signed.version, signed.digest)
+                != (head.part_type, head.version, head.digest)
+                or cluster is None
+                or not cluster.includes_state(get_cluster_id(signed.cluster))
+            ):
+                raise UnavailableError(f"version={head.version} differs from the signed head")
+        except UnavailableError as error:
+            logger.warning("%s sent a wrong head: %s", url, error)
+            self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
+            raise
+        return head
+
     async def _request_head(
         self, url: str, known_version: int | None = None, wait_seconds: float = 0.0
     ) -> HeadResponse:
+        public_key = read_head_key(self._connection.token)
         try:
-            return await self._connection.transport.request_json(
+            head = await self._connection.transport.request_json(
                 url,
                 "GET",
                 self._path + "/head",
@@ -91,6 +112,7 @@ class ClusterVersionSource:
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
+            return self._verify_head(url, public_key, head)
         except NotFoundError as error:
             if "no endpoint matches" not in str(error):
                 raise

@@ -1,0 +1,111 @@
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from refbank.deployment.cluster_keys import ClusterKeys
+from refbank.protocol.heads import verify_head
+from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog, Head
+from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT, VersionedTable, list_parents
+from refbank.server.cluster.peers import Heartbeat, NodeState, Peers
+from refbank.server.keyring import Keyring, NodeSecrets
+from refbank.storage.metadata import Record
+
+STORAGE = Member(node_id="store", url="http://store")
+SCORERS = [Member(node_id=f"p{i}", url=f"http://p{i}", group=None, voting=False) for i in range(40)]
+
+
+def create_records(version):
+    fields = {"dimension": 4, "capacity": 9, "epsilon": 0.01, "shard_count": 1, "group": "main"}
+    head = Head(version=version, digest=f"d{version}", next_version=0, row_count=1, coverage_radius=0, published_at=0)
+    return {
+        **{
+            keys.PART_TYPES + name: Record(msgspec.json.encode(PartType(name=name, extractor_id=None, **fields)), 1)
+            for name in ("door", "hood")
+        },
+        keys.REVOCATIONS + "stolen": Record(b"true", 2),
+        keys.HEADS + "door": Record(msgspec.json.encode(head), 2 + version),
+    }
+
+
+@pytest.fixture
+def open_catalog(tmp_path):
+    cluster_keys = ClusterKeys(tmp_path)
+    cluster_keys.create_secret()
+
+    def open_for_member(member):
+        secrets = msgspec.json.decode(cluster_keys.encode_secret_file(member), type=NodeSecrets)
+        return Catalog(tmp_path / member.node_id, [], Keyring(secrets, member.node_id))
+
+    open_for_member.public_key = cluster_keys.read_signing_key().public_key
+    return open_for_member
+
+
+def send_changes(sender, receiver):
+    receiver.apply_peer_update(sender.create_update(receiver.get_requested_position()))
+
+
+def test_signed_changes_pass_through_a_scoring_node_and_its_restart(open_catalog):
+    source, relay, follower = map(open_catalog, [STORAGE, *SCORERS[:2]])
+    for version in (1, 2, 3):
+        source.apply_snapshot(create_records(version))
+        send_changes(source, relay)
+        asyncio.run(relay.save_catalog())
+        relay = open_catalog(SCORERS[0])
+        send_changes(relay, follower)
+        for name, expected in (("door", version), ("hood", 0)):
+            head = follower.get_signed_head(name)
+            assert verify_head(open_catalog.public_key, name, head).version == expected
+    assert relay.create_update((0, 4)).seal.heads.keys() == {"door"}
+
+
+@pytest.mark.parametrize("receiver", [Member(node_id="other", url="http://other"), SCORERS[0]])
+def test_changed_catalog_is_ignored(open_catalog, receiver):
+    source, follower = open_catalog(STORAGE), open_catalog(receiver)
+    source.apply_snapshot(create_records(1))
+    send_changes(source, follower)
+    old_seal = source.create_update((0, 0)).seal
+    source.apply_snapshot(create_records(2))
+    update = source.create_update((0, 0))
+    for forged in (
+        replace(update, seal=None),
+        replace(update, position=(0, 99)),
+        replace(update, records=create_records(3)),
+        replace(update, records={k: r for k, r in update.records.items() if "stolen" not in k}),
+        replace(update, seal=replace(update.seal, heads=old_seal.heads)),
+        replace(update, after_revision=3, records={}),
+    ):
+        follower.apply_peer_update(forged)
+        assert (follower.position, follower.revoked_ids) == ((0, 3), {"stolen"})
+    send_changes(source, follower)
+    assert follower.heads["door"].version == 2
+    assert follower.get_requested_position() == source.position
+
+
+def test_scoring_node_gets_the_signature_for_a_catalog_that_it_already_has(open_catalog):
+    source, follower = open_catalog(STORAGE), open_catalog(SCORERS[0])
+    for catalog in (source, follower):
+        catalog.apply_snapshot(create_records(1))
+    assert follower.get_signed_head("door") is None
+    send_changes(source, follower)
+    assert follower.get_signed_head("door") == source.get_signed_head("door")
+
+
+def test_scoring_node_reports_only_its_descendants(tmp_path):
+    def create_state(member):
+        fields = dict.fromkeys(NodeState.__struct_fields__, 1)
+        return NodeState(**fields | {"node_id": member.node_id, "loaded": {}})
+
+    members = [STORAGE, *SCORERS]
+    peers = Peers(STORAGE, Catalog(tmp_path / "catalog", members), None, lambda: create_state(STORAGE))
+    table = VersionedTable()
+    table.replace_values({member.node_id: create_state(member) for member in SCORERS[1:]})
+    peers.answer_heartbeat(
+        Heartbeat(state=create_state(SCORERS[0]), position=(0, 0), descendants=table.list_changes(("", 0)))
+    )
+    children = [m for m in SCORERS if SCORERS[0] in list_parents(members, m.node_id)]
+    assert len(children) == MAX_CHILD_COUNT
+    assert [m for m in SCORERS[1:] if peers.get_state(m)] == children

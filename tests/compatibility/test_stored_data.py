@@ -23,6 +23,7 @@ from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
 from refbank.files import write_checked_file
+from refbank.protocol.messages import Credential
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
@@ -131,7 +132,9 @@ def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, requ
             assert msgspec.to_builtins(receipt) == stored
             assert client.wait_until_published(receipt) == version
         assert client.get_manifest("panel", 1).digest == expected["digest"]
-        assert msgspec.to_builtins(client.list_credentials()) == expected["credentials"]
+        assert client.list_credentials() == msgspec.convert(
+            expected["credentials"], list[Credential]
+        )
         assert client.score_patches("panel", expected["vectors"]).distances.tolist() == [0] * 40
 
 

@@ -46,7 +46,10 @@ def endpoints(tmp_path_factory):
 
 
 def create_node_headers(cluster, sender_index, receiver_index):
-    config, receiver = read_node_config(cluster.get_config_path(sender_index)), cluster.members[receiver_index]
+    config, receiver = (
+        read_node_config(cluster.get_config_path(sender_index)),
+        cluster.members[receiver_index],
+    )
     headers = config.read_keyring().create_headers(Audience(receiver.node_id, receiver.url))
     return {**headers, CLUSTER_ID_HEADER: load_identity(config).cluster_id}
 
@@ -54,7 +57,9 @@ def create_node_headers(cluster, sender_index, receiver_index):
 async def send_request(url, headers, method, path, **options):
     async with contextlib.aclosing(ClosingTransport("")) as transport:
         path = re.sub(r"\{\w+\}", "1", path.replace("{part_type}", "published"))
-        return await transport.request_bytes(url, method, path, headers=headers, timeout_seconds=120, **options)
+        return await transport.request_bytes(
+            url, method, path, headers=headers, timeout_seconds=120, **options
+        )
 
 
 class ClosingTransport(Transport):
@@ -67,13 +72,19 @@ async def test_nothing_in_its_files_signs_a_token(shared_cluster, published_bank
     for path in filter(lambda path: path.is_file(), config.secret_file.parent.rglob("*")):
         with contextlib.suppress(FileNotFoundError):
             assert secret.encode() not in path.read_bytes(), path
-    assert shared_cluster.create_client(issue_credential(secret, "admin", "a").token).list_part_types()
+    assert shared_cluster.create_client(
+        issue_credential(secret, "admin", "a").token
+    ).list_part_types()
     for text in (config.read_secrets().holder_secret, config.secret_file.read_text().strip()):
         with pytest.raises(errors.AuthenticationError):
-            shared_cluster.create_client(issue_credential(text, "admin", "a").token).list_part_types()
+            shared_cluster.create_client(
+                issue_credential(text, "admin", "a").token
+            ).list_part_types()
 
 
-async def test_its_credential_calls_only_reads_and_heartbeats(shared_cluster, published_bank, endpoints):
+async def test_its_credential_calls_only_reads_and_heartbeats(
+    shared_cluster, published_bank, endpoints
+):
     calls = {(endpoint.method, endpoint.path) for endpoint in endpoints}
     assert calls >= SCORER_CALLS and len(calls - SCORER_CALLS) > 50
     writes = {path for method, path in SCORER_CALLS if method != "GET"}
@@ -87,15 +98,21 @@ async def test_its_credential_calls_only_reads_and_heartbeats(shared_cluster, pu
 
 async def test_it_cannot_send_the_heartbeat_of_another_node(shared_cluster):
     url, headers = shared_cluster.endpoints[0], create_node_headers(shared_cluster, PLANT_INDEX, 0)
-    state = msgspec.json.decode(await send_request(url, headers, "GET", "/internal/state"), type=NodeState)
+    state = msgspec.json.decode(
+        await send_request(url, headers, "GET", "/internal/state"), type=NodeState
+    )
     for member in (shared_cluster.members[0], shared_cluster.members[2]):
-        heartbeat = Heartbeat(state=msgspec.structs.replace(state, node_id=member.node_id), position=(0, 0))
+        heartbeat = Heartbeat(
+            state=msgspec.structs.replace(state, node_id=member.node_id), position=(0, 0)
+        )
         with pytest.raises(errors.AuthenticationError, match="may not send the heartbeat"):
             await send_request(url, headers, "POST", "/internal/heartbeats", message=heartbeat)
 
 
 @pytest.mark.parametrize("sender_index", [STORAGE_INDEX, 2])
-async def test_token_that_it_receives_from_a_node_is_invalid_elsewhere(shared_cluster, sender_index):
+async def test_token_that_it_receives_from_a_node_is_invalid_elsewhere(
+    shared_cluster, sender_index
+):
     headers = create_node_headers(shared_cluster, sender_index, PLANT_INDEX)
     await send_request(shared_cluster.endpoints[PLANT_INDEX], headers, "GET", "/internal/state")
     for index in (STORAGE_INDEX, 3):
@@ -105,7 +122,9 @@ async def test_token_that_it_receives_from_a_node_is_invalid_elsewhere(shared_cl
 
 async def test_node_ignores_a_catalog_without_a_valid_signature(shared_cluster, published_bank):
     url, headers = shared_cluster.endpoints[2], create_node_headers(shared_cluster, 0, 2)
-    update = msgspec.json.decode(await send_request(url, headers, "GET", "/internal/catalog"), type=CatalogUpdate)
+    update = msgspec.json.decode(
+        await send_request(url, headers, "GET", "/internal/catalog"), type=CatalogUpdate
+    )
     records = {key: record for key, record in update.records.items() if "published" not in key}
     forged = msgspec.structs.replace(update, position=(0, 10**9), records=records)
     await send_request(url, headers, "POST", "/internal/catalog", message=forged)
@@ -128,7 +147,9 @@ async def test_its_certificate_does_not_open_etcd(shared_cluster):
         await read_key(PLANT_INDEX)
 
 
-async def test_forwarded_request_has_only_its_callers_rights(shared_cluster, admin_client, published_bank):
+async def test_forwarded_request_has_only_its_callers_rights(
+    shared_cluster, admin_client, published_bank
+):
     token = admin_client.create_credential("station", "s1").token
     url, headers = shared_cluster.endpoints[PLANT_INDEX], {"Authorization": f"Bearer {token}"}
     path = "/v1/part-types/published/station-reports/s2"
@@ -136,7 +157,9 @@ async def test_forwarded_request_has_only_its_callers_rights(shared_cluster, adm
         await send_request(url, headers, "PUT", path, message={})
 
 
-async def test_replica_outside_the_endpoints_gets_only_a_scoring_token(shared_cluster, published_bank, endpoints):
+async def test_replica_outside_the_endpoints_gets_only_a_scoring_token(
+    shared_cluster, published_bank, endpoints
+):
     token = shared_cluster.admin_token
     async with AsyncClient(shared_cluster.endpoints[:1], token) as client:
         headers = client._connection.transport._create_headers(shared_cluster.endpoints[1], None)
@@ -163,30 +186,49 @@ async def test_replicas_need_their_own_right(shared_cluster, admin_client, publi
     ):
         token = admin_client.create_credential(role, "s1", **rights).token
         for name in ("head", f"blobs/{digest}"):
-            arguments = ({"Authorization": f"Bearer {token}"}, "GET", f"/v1/part-types/published/replica/{name}")
-            with contextlib.nullcontext() if is_permitted else pytest.raises(errors.AuthenticationError):
+            arguments = (
+                {"Authorization": f"Bearer {token}"},
+                "GET",
+                f"/v1/part-types/published/replica/{name}",
+            )
+            with (
+                contextlib.nullcontext()
+                if is_permitted
+                else pytest.raises(errors.AuthenticationError)
+            ):
                 await send_request(shared_cluster.endpoints[index], *arguments)
 
 
 @pytest.mark.parametrize("forgery", ["fields", "signature", "identity"])
-async def test_station_detects_a_forged_head(shared_cluster, admin_client, published_bank, tmp_path, forgery):
+async def test_station_detects_a_forged_head(
+    shared_cluster, admin_client, published_bank, tmp_path, forgery
+):
     token = admin_client.create_credential("station", "s1", may_replicate=True).token
     path, identity = "/v1/part-types/published/replica/head", admin_client.get_cluster_identity()
-    body = await send_request(shared_cluster.endpoints[0], {"Authorization": f"Bearer {token}"}, "GET", path)
+    body = await send_request(
+        shared_cluster.endpoints[0], {"Authorization": f"Bearer {token}"}, "GET", path
+    )
     true_head = msgspec.structs.replace(msgspec.json.decode(body, type=HeadResponse), sources=())
     head, claimed = msgspec.structs.replace(true_head, version=99, digest="0" * 64), identity
     if forgery == "signature":
-        statement = HeadStatement(cluster=identity, part_type=head.part_type, version=99, digest=head.digest)
+        statement = HeadStatement(
+            cluster=identity, part_type=head.part_type, version=99, digest=head.digest
+        )
         head = msgspec.structs.replace(head, signed=sign_head(SigningKey("other"), statement))
     elif forgery == "identity":
         head, claimed = true_head, msgspec.structs.replace(identity, cluster_id="other")
 
     async def send_head(_):
-        return web.Response(body=msgspec.json.encode(head), headers={CLUSTER_HEADER: encode_identity(claimed)})
+        return web.Response(
+            body=msgspec.json.encode(head), headers={CLUSTER_HEADER: encode_identity(claimed)}
+        )
 
     application = web.Application()
     application.router.add_get(path, send_head)
-    async with test_utils.TestServer(application) as server, AsyncClient([str(server.make_url(""))], token) as client:
+    async with (
+        test_utils.TestServer(application) as server,
+        AsyncClient([str(server.make_url(""))], token) as client,
+    ):
         source = client.create_version_source("published", BlobStore(tmp_path))
         with pytest.raises(errors.UnavailableError, match="signed"):
             await source.wait_for_head(None, 0)

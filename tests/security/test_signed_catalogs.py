@@ -20,10 +20,19 @@ SCORERS = [Member(node_id=f"p{i}", url=f"http://p{i}", group=None, voting=False)
 
 def create_records(version):
     fields = {"dimension": 4, "capacity": 9, "epsilon": 0.01, "shard_count": 1, "group": "main"}
-    head = Head(version=version, digest=f"d{version}", next_version=0, row_count=1, coverage_radius=0, published_at=0)
+    head = Head(
+        version=version,
+        digest=f"d{version}",
+        next_version=0,
+        row_count=1,
+        coverage_radius=0,
+        published_at=0,
+    )
     return {
         **{
-            keys.PART_TYPES + name: Record(msgspec.json.encode(PartType(name=name, extractor_id=None, **fields)), 1)
+            keys.PART_TYPES + name: Record(
+                msgspec.json.encode(PartType(name=name, extractor_id=None, **fields)), 1
+            )
             for name in ("door", "hood")
         },
         keys.REVOCATIONS + "stolen": Record(b"true", 2),
@@ -100,11 +109,15 @@ def test_scoring_node_reports_only_its_descendants(tmp_path):
         return NodeState(**fields | {"node_id": member.node_id, "loaded": {}})
 
     members = [STORAGE, *SCORERS]
-    peers = Peers(STORAGE, Catalog(tmp_path / "catalog", members), None, lambda: create_state(STORAGE))
+    peers = Peers(
+        STORAGE, Catalog(tmp_path / "catalog", members), None, lambda: create_state(STORAGE)
+    )
     table = VersionedTable()
     table.replace_values({member.node_id: create_state(member) for member in SCORERS[1:]})
     peers.answer_heartbeat(
-        Heartbeat(state=create_state(SCORERS[0]), position=(0, 0), descendants=table.list_changes(("", 0)))
+        Heartbeat(
+            state=create_state(SCORERS[0]), position=(0, 0), descendants=table.list_changes(("", 0))
+        )
     )
     children = [m for m in SCORERS if SCORERS[0] in list_parents(members, m.node_id)]
     assert len(children) == MAX_CHILD_COUNT

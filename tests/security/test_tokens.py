@@ -14,7 +14,9 @@ from refbank.server.api.authorization import check_audience
 from refbank.server.keyring import Caller, Keyring, NodeSecrets
 
 KEY = SigningKey("secret")
-KEYRING = Keyring(NodeSecrets(format_version=1, upgraded_cluster_id="", cluster_secret="secret"), "a")
+KEYRING = Keyring(
+    NodeSecrets(format_version=1, upgraded_cluster_id="", cluster_secret="secret"), "a"
+)
 TOKEN = credentials.sign_token(KEY, credentials.create_credential("station", "s1", ["door"]))
 SCORER = Member(node_id="plant", url="http://plant", group=None, voting=False)
 
@@ -73,7 +75,12 @@ def test_head_is_valid_only_for_its_key_content_and_part_type():
         ("hood", head),
         ("door", sign_head(SigningKey("other"), statement)),
         ("door", msgspec.structs.replace(head, statement=head.statement.replace("7", "8"))),
-        ("door", msgspec.structs.replace(head, signature=KEY.sign_message("receipt", head.statement.encode()))),
+        (
+            "door",
+            msgspec.structs.replace(
+                head, signature=KEY.sign_message("receipt", head.statement.encode())
+            ),
+        ),
     ):
         with pytest.raises(UnavailableError):
             verify_head(public_key, name, wrong)

@@ -10,13 +10,14 @@ from refbank.simulation.mixture import DIMENSION, PATCHES_PER_IMAGE, PROFILES, M
 
 STATION_COUNT = 24
 DEFECT_PATCH_COUNT = 40
+HELD_OUT_TILE_COUNT = 16  # of about six images each
 
 
 def create_workload(name, row_count, part_count, seed, features_directory=None):
     """Return (rows, parts); every second part is defective.
 
     `name` is a mixture profile, "unprunable" (one isotropic Gaussian), or "tile", which reads
-    tile_normal.npy and tile_defective.npy of shape (image, patch, feature).
+    the output of tile_features.py.
     """
     rng = np.random.default_rng(seed)
     if name in PROFILES:
@@ -30,12 +31,16 @@ def create_workload(name, row_count, part_count, seed, features_directory=None):
     if name == "unprunable":
         parts = rng.standard_normal((part_count, PATCHES_PER_IMAGE, DIMENSION), np.float32)
         return rng.standard_normal((row_count, DIMENSION), np.float32), list(parts)
-    normal, defective = (
-        rng.permutation(np.load(Path(features_directory) / f"{name}_{kind}.npy"))
-        for kind in ("normal", "defective")
+    normal, defective, sources = (
+        np.load(Path(features_directory) / f"{name}_{kind}.npy")
+        for kind in ("normal", "defective", "normal_sources")
     )
-    parts = [(defective if part % 2 else normal)[part].copy() for part in range(part_count)]
-    return normal[part_count:].reshape(-1, normal.shape[2])[:row_count], parts
+    # Other exposures of a part's physical tile would give it near duplicates in the bank.
+    tiles = rng.permutation(np.unique(sources[0]))[:HELD_OUT_TILE_COUNT]
+    is_held_out = np.isin(sources[0], tiles)
+    images = rng.permutation(normal[is_held_out]), rng.permutation(defective)
+    parts = [images[part % 2][part // 2].copy() for part in range(part_count)]
+    return rng.permutation(normal[~is_held_out]).reshape(-1, normal.shape[2])[:row_count], parts
 
 
 def scan_with_numpy(rows, half_norms, patches):

@@ -28,7 +28,7 @@ from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.query import Search, measure_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
-from refbank.search.cpu.runtime.threads import limit_blas_threads
+from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
 from refbank.vectors import Vectors
 
 DIMENSION = 171  # needs all four stages, and ends inside a vector
@@ -46,7 +46,7 @@ class KernelCheckError(RefbankError):
 @functools.cache
 def check_kernels() -> None:
     """Compile or load every kernel. Raise `KernelCheckError` on each call if any is wrong."""
-    with limit_blas_threads():
+    with limit_blas_threads(), redirect_threads(map):  # The check starts no thread.
         fault = next(_find_faults(), None)
     if fault is not None:
         raise KernelCheckError(
@@ -80,10 +80,12 @@ def _find_faults() -> Iterator[str]:
         yield "their distances differ from NumPy's"
     if not np.array_equal(CenterCodes.encode(centers).find_nearest(rows, 1)[0], labels):
         yield "their nearest centers differ from NumPy's"
+    tight_bounds = expected * (1 + _TOLERANCE)
     for name, scope in _create_scopes(rows, labels, centers, axes):
         # A bound at the answer leaves no slack that could hide a wrong filter.
-        for upper_bounds in np.inf, expected * (1 + _TOLERANCE):
-            search = Search([scope], patches, 1, Cancellation())
+        # A second thread makes the kernel split cells.
+        for upper_bounds, thread_count in (np.inf, 1), (np.inf, 2), (tight_bounds, 1):
+            search = Search([scope], patches, thread_count, Cancellation())
             search.queries["distance"] = upper_bounds
             search.find_nearest()
             is_right = np.isclose(search.get_distances(), expected, _TOLERANCE, 0)

@@ -47,14 +47,15 @@ def encode_homes(
 
 
 @compile_function
-def guess_homes(search: StructPointer) -> None:
-    """Set each query's `home_column` and `exclusion_radius` from the nearest sketch of a center."""
+def guess_homes(search: StructPointer, start: int, end: int) -> None:
+    """Set these queries' `home_column` and `exclusion_radius` from the nearest center sketch."""
     workspace, homes, dimension = search.workspace, search.homes, search.dimension
-    scores, stride = workspace.center_scores, homes.center_codes.block_count * LEAF_ROWS
+    scores = workspace.shared.center_scores  # The thread's own, which no round reads yet.
+    stride = homes.center_codes.block_count * LEAF_ROWS
     sketches, buffers = workspace.sketches, workspace.center_buffers
     factor = np.float32(1 / (dimension // SKETCH_AXES))
-    for first in range(0, search.patch_count, CENTER_BATCH_ROWS):
-        count = min(CENTER_BATCH_ROWS, search.patch_count - first)
+    for first in range(start, end, CENTER_BATCH_ROWS):
+        count = min(CENTER_BATCH_ROWS, end - first)
         for index in range(count):
             patch, total = search.patches + (first + index) * dimension, create_zeros(SKETCH_AXES)
             for axis in range(0, dimension & -SKETCH_AXES, SKETCH_AXES):

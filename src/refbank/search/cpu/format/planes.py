@@ -188,16 +188,21 @@ def _measure_supports(argument: Any) -> None:
 
 @compile_function
 def bound_groups(
-    search: StructPointer, planes: StructPointer, group_count: int, slot_count: int
+    search: StructPointer,
+    planes: StructPointer,
+    group_count: int,
+    slot_start: int,
+    slot_end: int,
+    slot_count: int,
 ) -> None:
-    """Set each slot's anchor, and its `workspace.group_bounds` for all groups or for none."""
+    """Set the anchors of a range of the slots, and their `group_bounds` for all groups or none."""
     workspace, center_codes = search.workspace, planes.center_codes
     buffers, column_count = workspace.center_buffers, center_codes.block_count * LEAF_ROWS
     table_width = (group_count + LEAF_ROWS - 1) & -LEAF_ROWS
-    for first in range(0, slot_count, CENTER_BATCH_ROWS):
+    for first in range(slot_start, slot_end, CENTER_BATCH_ROWS):
         if poll_cancellation(search):
             return
-        count = min(CENTER_BATCH_ROWS, slot_count - first)
+        count = min(CENTER_BATCH_ROWS, slot_end - first)
         for index in range(count):
             workspace.members[index] = workspace.slots[first + index].query
         score_centers(

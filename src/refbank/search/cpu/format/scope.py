@@ -25,6 +25,7 @@ class Scope:
         self.subindexes = Struct(SUBINDEX, [subindex.record for subindex in subindexes])
         self.column_counts = [subindex.column_count for subindex in subindexes]
         self.cell_count = sum(len(partition.cells) for partition in self.partitions)
+        self.row_count = sum(subindex.live_count for subindex in subindexes)
         self.workspace_sizes = (
             self.partitions[0].width,
             sum(self.column_counts),

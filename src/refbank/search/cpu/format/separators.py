@@ -165,9 +165,13 @@ def _sort_by_counting(
 
 @compile_function
 def bound_cells(
-    search: StructPointer, subindex: StructPointer, open_count: int, bounds: Pointer
+    search: StructPointer,
+    subindex: StructPointer,
+    queries: Pointer,
+    open_count: int,
+    bounds: Pointer,
 ) -> None:
-    """Write lower bounds on the squared distances from the open queries to each cell's rows.
+    """Write lower bounds on the squared distances from `queries` to each cell's rows.
 
     The cell of a query's nearest site gets -1, and that of its nearest robust site 0. Each row of
     `bounds` has `search.column_count` elements.
@@ -188,14 +192,14 @@ def bound_cells(
         workspace.component_ends,
     )
     for first in range(0, open_count, CENTER_BATCH_ROWS):
-        count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.open_queries + first
+        count, indices = min(CENTER_BATCH_ROWS, open_count - first), queries + first
         score_centers(sites, search.patches, indices, count, buffers, scores, stride)
         for index in range(count):
             components[first + index] = find_minimum_index(scores + index * stride, stride)
     # In this order, the queries of one component share one read of its normals.
     _sort_by_counting(components, open_count, ends, stride, order)
     for index in range(open_count):
-        workspace.members[index] = workspace.open_queries[order[index]]
+        workspace.members[index] = queries[order[index]]
     for first in range(0, open_count, CENTER_BATCH_ROWS):
         count, indices = min(CENTER_BATCH_ROWS, open_count - first), workspace.members + first
         score_centers(

@@ -117,10 +117,12 @@ def scan_chunk(
     partition: StructPointer,
     segment: StructPointer,
     cell_index: int,
+    group_start: int,
+    group_end: int,
     slot_count: int,
     has_planes: bool,
 ) -> None:
-    """For each slot, scan the leaves that its planes, or else its boxes, do not rule out."""
+    """For each slot, scan those leaves of the groups that its planes, or else its boxes, admit."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     group_masks, group_slots = workspace.group_masks, workspace.group_slots
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
@@ -129,7 +131,7 @@ def scan_chunk(
         segment.leaves[chunk.leaf_start],
     )
     visit_count = visitor_count = int64(0)
-    for block_index in range(block_count):
+    for block_index in range(group_start >> 4, (group_end + BOX_LANES - 1) >> 4):
         groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
         for slot_index in range(slot_count):
             slot = workspace.slots[slot_index]
@@ -140,11 +142,14 @@ def scan_chunk(
                 distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
             group_masks[slot_index] = compare_at_most(distances, slot.box_limit)
             groups |= group_masks[slot_index]
+        first_group = block_index * BOX_LANES
+        groups &= -1 << max(group_start - first_group, 0)
+        groups &= (1 << min(group_end - first_group, BOX_LANES)) - 1
         leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
         while groups:
             lane = find_first_bit(groups)
             groups &= groups - 1
-            group, visit = block_index * BOX_LANES + lane, workspace.visits[visit_count]
+            group, visit = first_group + lane, workspace.visits[visit_count]
             count = select_by_mask(
                 group_slots, workspace.slot_numbers, group_masks, 1 << lane, slot_count
             )
@@ -179,14 +184,15 @@ def seed_slots(
     partition: StructPointer,
     segment: StructPointer,
     cell_index: int,
-    slot_count: int,
+    slot_start: int,
+    slot_end: int,
     has_planes: bool,
 ) -> None:
     """Verify, for each slot, the row with the lowest score in a few of the nearest leaves."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
     cell, visitors = partition.cells[cell_index], workspace.visitors
-    for slot_index in range(slot_count):
+    for slot_index in range(slot_start, slot_end):
         slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
         query = workspace.queries[slot.query]
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
@@ -210,11 +216,11 @@ def seed_slots(
                 remaining ^= 1 << lane
                 visitors[position] = segment.group_leaves[chunk.group_start + group] + lane
                 prefetch_bytes(segment.leaves[chunk.leaf_start + visitors[position]], 1)
-                if slot_index == 0:
+                if slot_index == slot_start:
                     block = get_leaf_block(segment, chunk, cell, visitors[position])
                     prefetch_bytes(block, min(cell.leaf_bytes, SEED_PREFETCH_BYTES))
-    count, total = int64(0), slot_count * SEED_LEAF_COUNT
-    for slot_index in range(slot_count):
+    count, total = int64(0), slot_end * SEED_LEAF_COUNT
+    for slot_index in range(slot_start, slot_end):
         if poll_cancellation(search):
             return
         slot, candidate = workspace.slots[slot_index], workspace.candidates[count]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from refbank.search.cpu.format.homes import encode_homes
 from refbank.search.cpu.format.layout import SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices, sort_labels
 from refbank.search.cpu.format.scope import Scope
-from refbank.search.cpu.query.cascade import search_batch
+from refbank.search.cpu.query.cascade import create_schedule, search_batch
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
 from refbank.search.cpu.query.workspace import (
     BATCH_QUERIES,
@@ -24,12 +24,14 @@ from refbank.search.cpu.query.workspace import (
     release_workspace,
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import create_struct
-from refbank.search.cpu.runtime.threads import map_in_threads
+from refbank.search.cpu.runtime.structs import Struct, create_struct
+from refbank.search.cpu.runtime.threads import map_in_threads, run_on_threads
 from refbank.vectors import Distances, Vectors
 
-MIN_THREAD_QUERIES = 16
-MAX_INTERLEAVED_CELLS = 8
+# Each thread takes whole batches if there are this many for it. Otherwise, they share each batch.
+MIN_THREAD_BATCHES = 2
+# The pairs of a query and a row that repay one more thread, and a query's fixed cost in rows.
+MIN_THREAD_PAIRS, QUERY_COST_ROWS = 2**21, 2**15
 MIN_VERDICT_QUERIES = 8
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
 HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the exclusion radii.
@@ -108,50 +110,67 @@ class Search:
             selection = None  # avoids a copy of the patches
         scope.query_count += len(self._patches if selection is None else selection)
         if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
-            prepare_homes(scope)
-        homes = scope.homes
-
-        def run_batch(batch: Indices | slice) -> None:
-            if self._cancellation.is_cancelled:
-                return
-            queries, (sizes, workspace) = (
-                self.queries[batch],
-                acquire_workspace(scope.workspace_sizes),
-            )
-            create_struct(
-                SEARCH,
-                workspace=workspace,
-                subindex_count=len(scope.partitions),
-                subindexes=scope.subindexes,
-                homes=homes,
-                column_count=sum(scope.column_counts),
-                dimension=self._patches.shape[1],
-                patches=self._patches[batch],
-                patch_count=len(queries),
-                queries=queries,
-                sufficient_distance=sufficient_distance,
-                is_seed_only=is_seed_only,
-                cancellation_flags=self._cancellation.flags,
-            ).run_kernel(search_batch)
-            release_workspace(sizes, workspace)
-            if not isinstance(batch, slice):
-                self.queries[batch] = queries
-
-        map_in_threads(run_batch, self._split_batches(scope, selection), self._thread_count)
+            prepare_homes(scope, self._thread_count)
+        batches = self._split_batches(scope, selection)
+        run_batch = partial(
+            self._search_batch, scope, scope.homes, sufficient_distance, is_seed_only
+        )
+        if len(batches) >= MIN_THREAD_BATCHES * self._thread_count:
+            map_in_threads(partial(run_batch, 1), batches, self._thread_count)
+        else:
+            for batch in batches:
+                run_batch(self._thread_count, batch)
         self._cancellation.raise_if_cancelled()
+
+    def _search_batch(
+        self,
+        scope: Scope,
+        homes: Struct,
+        sufficient_distance: float,
+        is_seed_only: bool,
+        thread_limit: int,
+        batch: Indices | slice,
+    ) -> None:
+        """Run the kernel for one batch on at most `thread_limit` threads."""
+        if self._cancellation.is_cancelled:
+            return
+        queries = self.queries[batch]
+        useful_count = len(queries) * (scope.row_count + QUERY_COST_ROWS) // MIN_THREAD_PAIRS
+        thread_count = max(1, min(thread_limit, useful_count))
+        workspaces = [acquire_workspace(scope.workspace_sizes) for _ in range(thread_count)]
+        search = create_struct(
+            SEARCH,
+            workspace=workspaces[0][1],
+            shared=workspaces[0][1].get_field("shared"),
+            schedule=create_schedule(),
+            thread_count=thread_count,
+            subindex_count=len(scope.partitions),
+            subindexes=scope.subindexes,
+            homes=homes,
+            column_count=sum(scope.column_counts),
+            dimension=self._patches.shape[1],
+            patches=self._patches[batch],
+            patch_count=len(queries),
+            queries=queries,
+            sufficient_distance=sufficient_distance,
+            is_seed_only=is_seed_only,
+            cancellation_flags=self._cancellation.flags,
+        )
+        searches = [search, *(search.replace_pointer("workspace", w) for _, w in workspaces[1:])]
+        run_on_threads(
+            lambda number: searches[number].run_kernel(search_batch), thread_count, thread_limit
+        )
+        for sizes, workspace in reversed(workspaces):
+            release_workspace(sizes, workspace)
+        if not isinstance(batch, slice):
+            self.queries[batch] = queries
 
     def _split_batches(self, scope: Scope, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
         count = len(self._patches if selection is None else selection)
-        batch_count = max(
-            -(-count // BATCH_QUERIES), min(self._thread_count, count // MIN_THREAD_QUERIES)
-        )
+        batch_count = -(-count // BATCH_QUERIES)
         if batch_count <= 1:
             return [slice(None)] if selection is None else [selection]
-        if count <= BATCH_QUERIES and scope.cell_count <= MAX_INTERLEAVED_CELLS:
-            # Every thread reads most leaves anyway, and adjacent defective patches cost the most.
-            order = np.arange(count) if selection is None else selection
-            return [order[first::batch_count] for first in range(batch_count)]
         if scope.cell_count == 1:
             batches = np.array_split(np.arange(count), batch_count)
             if selection is None:
@@ -186,15 +205,15 @@ class Search:
         return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
 
 
-def prepare_homes(scope: Scope) -> None:
+def prepare_homes(scope: Scope, thread_count: int = 1) -> None:
     """Call `measure_homes` once, if the scope is large enough to gain from it."""
     if not scope.home_lock.acquire(blocking=False):
         return
     if scope.cell_count >= MIN_HOME_CELLS and scope.partitions[0].dimension >= SKETCH_AXES:
-        measure_homes(scope)
+        measure_homes(scope, thread_count)
 
 
-def measure_homes(scope: Scope) -> None:
+def measure_homes(scope: Scope, thread_count: int = 1) -> None:
     """Set `scope.homes`, by searching for each center outside its own cell."""
     dimension = scope.partitions[0].dimension
     centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
@@ -202,7 +221,7 @@ def measure_homes(scope: Scope) -> None:
     pairs = zip(scope.partitions, scope.column_counts, strict=True)
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
-    search = Search([scope], centers, 1, Cancellation())
+    search = Search([scope], centers, thread_count, Cancellation())
     search.queries["distance"] = MAX_EXCLUSION_RATIO * np.minimum(radii, np.quantile(radii, 0.9))
     search.queries["home_column"] = columns
     search._search_scope(scope, None)

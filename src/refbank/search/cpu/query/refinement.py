@@ -18,6 +18,7 @@ from refbank.search.cpu.format.projection import (
     subtract_center,
 )
 from refbank.search.cpu.query.workspace import get_score_limit, get_slot_stage
+from refbank.search.cpu.runtime.atomics import acquire_lock, release_lock
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
 from refbank.search.cpu.runtime.products import multiply_nibbles
@@ -97,19 +98,19 @@ def verify_candidates(
     """
     workspace, dimension = search.workspace, search.dimension
     candidates, slots = workspace.candidates, workspace.slots
+    best_candidates, pending = workspace.best_candidates, workspace.pending
     for index in range(count):
-        slots[candidates[index].slot].best_candidate = index
+        best_candidates[candidates[index].slot] = index
     for index in range(count):
-        slot = slots[candidates[index].slot]
-        if candidates[index].score < candidates[slot.best_candidate].score:
-            slot.best_candidate = index
-    pending = workspace.pending
+        slot_index = candidates[index].slot
+        if candidates[index].score < candidates[best_candidates[slot_index]].score:
+            best_candidates[slot_index] = index
     for is_best in (True, False):
         pending_count = 0
         for index in range(count):
             slot = slots[candidates[index].slot]
             pending[pending_count] = index
-            is_due = (slot.best_candidate == index) == is_best
+            is_due = (best_candidates[candidates[index].slot] == index) == is_best
             pending_count += is_due & _is_within_reach(candidates[index], slot)
         for position in range(-PREFETCHED_ROWS, pending_count):
             if position + PREFETCHED_ROWS < pending_count:
@@ -132,11 +133,15 @@ def verify_candidates(
                 query.smaller_excluded_row_id,
             ):
                 continue
-            if distance < query.distance or query.row_id < 0 or row_id < query.row_id:
+            acquire_lock(cast_pointer(query, int64))
+            if distance < query.distance or (
+                distance == query.distance and (query.row_id < 0 or row_id < query.row_id)
+            ):
                 query.distance, query.row_id = distance, row_id
                 update_bound(search, query)
                 update_box_limit(query, slot)
                 update_reach(workspace, cell, int64(candidate.slot))
+            release_lock(cast_pointer(query, int64))
 
 
 @compile_inline

@@ -91,7 +91,7 @@ def _select_rows(
         _compute_scores(workspace, cell, block, slot_index, sums),
     )
     limit, seed_lane = get_score_limit(slot, leaf.error), slot.seed_row - leaf.row_start
-    seed_mask = 1 << seed_lane if 0 <= seed_lane < LEAF_ROWS else 0
+    seed_mask = workspace.is_first_segment << seed_lane if 0 <= seed_lane < LEAF_ROWS else 0
     return int(compare_at_most(scores, limit) & ~seed_mask)
 
 

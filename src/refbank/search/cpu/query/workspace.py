@@ -1,4 +1,4 @@
-"""The scratch memory of one search call, and a pool that reuses it."""
+"""The scratch memory of a search's threads, and a pool that reuses it."""
 
 from __future__ import annotations
 
@@ -38,14 +38,17 @@ from refbank.search.cpu.runtime.structs import (
 )
 
 BATCH_QUERIES = 1024
+MEMBER_WORDS = BATCH_QUERIES // 64
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
 VISITOR_THRESHOLD = 16 * BATCH_QUERIES
 CANDIDATE_THRESHOLD = 512
 _CANDIDATE_CAPACITY = CANDIDATE_THRESHOLD + BATCH_QUERIES * LEAF_ROWS
 
+# Other threads read the distance and the bound without the lock. Every earlier value is valid.
 QUERY = StructType(
     "Query",
+    lock=int64,  # held while a nearer row is recorded; the first field
     distance=float64,  # to the nearest row found so far, or the caller's upper bound
     row_id=int64,
     excluded_row_id=int64,
@@ -75,8 +78,7 @@ SLOT = StructType(
     nibble_error=float32,
     anchor=int32,  # the nearest center, if the cell has planes
     query=int32,
-    seed_row=int32,  # already verified in the current segment, or -1
-    best_candidate=int32,
+    seed_row=int32,  # already verified in the first segment, or -1
     has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
 # All that one stage of a scan reads of a slot. The int8 codes of the stage's axes follow it.
@@ -97,29 +99,69 @@ COUNTERS = StructType(
     refinements=int64,
     verifications=int64,
 )
+# The slots of one cell. A thread has its own, and uses the shared ones for a cell that is split.
+SLOT_TABLE = StructType(
+    "SlotTable",
+    slots=SLOT,
+    points=CPointer(float32),
+    stages=CPointer(int8),  # [stage][slot]
+    offsets=CPointer(int8),
+    group_bounds=CPointer(float32),  # [group / 16][slot][16]
+)
+# A cell that has members in the current round.
+ACTIVE_CELL = StructType(
+    "ActiveCell", subindex=int32, cell=int32, column=int32, is_seed_only=int32, cost=int64
+)
+# What the threads of a search share. A column is a cell of any subindex, and a position is an index
+# into `open_queries`.
+SHARED = StructType(
+    "Shared",
+    open_queries=CPointer(int64),  # all, and later those that their home cell did not settle
+    center_scores=CPointer(float32),  # [position][column]
+    radii=CPointer(float32),  # [column]
+    cell_members=CPointer(int64),  # bits [round after the home round][position / 64][column]
+    member_counts=CPointer(int64),  # [column]
+    whole_cells=ACTIVE_CELL,  # each is searched by one thread
+    split_cells=ACTIVE_CELL,  # each is searched by all threads
+    split_members=CPointer(int64),  # the queries of the current split cell
+    slot_table=SLOT_TABLE,
+)
+# The progress of a search. All fields are int64; see `schedule.py` for the first four.
+SCHEDULE = StructType(
+    "Schedule",
+    unclaimed=int64,
+    incomplete=int64,
+    task_count=int64,
+    claim_limit=int64,
+    step=int64,
+    round_index=int64,
+    open_count=int64,
+    split_count=int64,
+    split_index=int64,
+    split_member_count=int64,
+)
 WORKSPACE = StructType(
     "Workspace",
     counters=COUNTERS,
+    shared=SHARED,  # used if this is the workspace of the search's first thread
     queries=QUERY,  # those of the current search
     center_buffers=CENTER_BUFFERS,
-    center_scores=CPointer(float32),  # [query][cell of any subindex]
-    radii=CPointer(float32),  # [cell of any subindex]
-    # Bits [round parity][cell of any subindex][query / 64], all clear between searches.
-    cell_members=CPointer(int64),
-    active_cells=CPointer(int64),
     members=CPointer(int64),
     projection=PROJECTION,
+    slot_table=SLOT_TABLE,
+    # Copied from the `SLOT_TABLE` in use, which saves the inner loops a dependent load.
     slots=SLOT,
     slot_points=CPointer(float32),
-    slot_stages=CPointer(int8),  # [stage][slot]
+    slot_stages=CPointer(int8),
     slot_offsets=CPointer(int8),
+    group_bounds=CPointer(float32),
+    is_first_segment=int64,
+    best_candidates=CPointer(int32),  # [slot]
     sketches=CPointer(float32),
-    open_queries=CPointer(int64),  # those that their home cell did not settle
     query_components=CPointer(int32),
     query_order=CPointer(int32),
     component_ends=CPointer(int32),
     plane_scores=CPointer(float32),
-    group_bounds=CPointer(float32),  # [group / 16][slot][16]
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
     group_masks=CPointer(int32),
     group_slots=CPointer(int32),
@@ -134,10 +176,13 @@ WORKSPACE = StructType(
     survivors=CPointer(int32),  # the slots that passed the latest stage
     pending=CPointer(int32),
 )
-# What one entry into the cascade works on.
+# What one thread of a search works on. Only `workspace` differs between the threads.
 SEARCH = StructType(
     "Search",
     workspace=WORKSPACE,
+    shared=SHARED,
+    schedule=SCHEDULE,
+    thread_count=int64,
     subindex_count=int64,
     subindexes=SUBINDEX,
     homes=HOMES,
@@ -152,6 +197,13 @@ SEARCH = StructType(
 )
 
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
+
+
+@compile_inline
+def use_slot_table(workspace: StructPointer, table: StructPointer) -> None:
+    workspace.slots, workspace.slot_points = table.slots, table.points
+    workspace.slot_stages, workspace.slot_offsets = table.stages, table.offsets
+    workspace.group_bounds = table.group_bounds
 
 
 @compile_inline
@@ -176,30 +228,48 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
+    stage_bytes = MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width
+    table = create_struct(
+        SLOT_TABLE,
+        slots=SLOT.allocate(BATCH_QUERIES),
+        points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
+        stages=allocate_aligned(BATCH_QUERIES * stage_bytes, np.int8),
+        offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
+        group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
+    )
+    shared = create_struct(
+        SHARED,
+        open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
+        center_scores=allocate_aligned(BATCH_QUERIES * column_count, np.float32),
+        radii=allocate_aligned(column_count, np.float32),
+        cell_members=allocate_aligned(3 * MEMBER_WORDS * column_count, np.int64),
+        member_counts=allocate_aligned(column_count, np.int64),
+        whole_cells=ACTIVE_CELL.allocate(column_count),
+        split_cells=ACTIVE_CELL.allocate(column_count),
+        split_members=allocate_aligned(BATCH_QUERIES + 1, np.int64),
+        slot_table=table,
+    )
     return create_struct(
         WORKSPACE,
         counters=COUNTERS.allocate(1),
+        shared=shared,
         queries=QUERY.allocate(0),
         center_buffers=allocate_center_buffers(width),
-        center_scores=allocate_aligned(BATCH_QUERIES * column_count, np.float32),
-        radii=allocate_aligned(column_count, np.float32),
-        cell_members=allocate_aligned(2 * column_count * BATCH_QUERIES // 64, np.int64),
-        active_cells=allocate_aligned(column_count, np.int64),
         members=allocate_aligned(BATCH_QUERIES + 1, np.int64),
         projection=allocate_projection(width),
-        slots=SLOT.allocate(BATCH_QUERIES),
-        slot_points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
-        slot_stages=allocate_aligned(
-            BATCH_QUERIES * (MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width), np.int8
-        ),
-        slot_offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
+        slot_table=table,
+        slots=table.get_field("slots"),
+        slot_points=table.get_field("points"),
+        slot_stages=table.get_field("stages"),
+        slot_offsets=table.get_field("offsets"),
+        group_bounds=table.get_field("group_bounds"),
+        is_first_segment=True,
+        best_candidates=allocate_aligned(BATCH_QUERIES, np.int32),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
-        open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
         query_components=allocate_aligned(BATCH_QUERIES, np.int32),
         query_order=allocate_aligned(BATCH_QUERIES, np.int32),
         component_ends=allocate_aligned(plane_column_count, np.int32),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
-        group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
         slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),
         group_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
         group_slots=allocate_aligned(BATCH_QUERIES + 16, np.int32),

@@ -9,8 +9,9 @@ from numba import types
 from numba.extending import intrinsic
 
 from refbank.errors import UnavailableError
+from refbank.search.cpu.runtime.atomics import load_atomically
 from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.simd import INT32, emit_call, load_atomically
+from refbank.search.cpu.runtime.simd import INT32, emit_call
 from refbank.search.cpu.runtime.structs import StructPointer
 
 CANCELLED_FLAG, PAUSED_FLAG = range(2)
@@ -48,7 +49,7 @@ class Cancellation:
 
 
 @intrinsic
-def _sleep_microseconds(typing_context: Any, duration: Any) -> Any:
+def sleep_microseconds(typing_context: Any, duration: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         return emit_call(builder, "usleep", INT32, *values)
 
@@ -61,5 +62,5 @@ def poll_cancellation(search: StructPointer) -> bool:
     while not load_atomically(search.cancellation_flags + CANCELLED_FLAG):
         if not load_atomically(search.cancellation_flags + PAUSED_FLAG):
             return False
-        _sleep_microseconds(PAUSE_POLL_MICROSECONDS)
+        sleep_microseconds(PAUSE_POLL_MICROSECONDS)
     return True

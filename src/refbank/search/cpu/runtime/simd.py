@@ -196,14 +196,6 @@ def load_prefix(typing_context: Any, pointer: Any, count: Any) -> Any:
 
 
 @intrinsic
-def load_atomically(typing_context: Any, pointer: Any) -> Any:
-    """Return an int64 that another thread may write. The load is never moved out of a loop."""
-    return types.int64(pointer), _create_generator(
-        lambda builder, _, address: builder.load_atomic(address, "monotonic", 8)
-    )
-
-
-@intrinsic
 def store_vector(typing_context: Any, pointer: Any, vector: Any) -> Any:
     """Store a float32 vector. For an integer `pointer`, the lanes must be integers in range."""
 

@@ -91,6 +91,14 @@ class Struct:
         """Return the array or number that field `name` of the first record was created from."""
         return self._records[0][name]
 
+    def replace_pointer(self, name: str, target: Struct) -> Struct:
+        """Return a copy of a single record, whose field `name` points to `target`."""
+        copy = Struct.__new__(Struct)
+        copy._type, copy._records = self._type, [self._records[0] | {name: target}]
+        copy._bytes = self._bytes.copy()
+        copy._bytes.view(self._type.record_dtype)[name] = target.address
+        return copy
+
     def run_kernel(self, kernel: Kernel) -> None:
         """Call an entry point, which reads its argument with `view_struct`."""
         kernel(self._bytes)

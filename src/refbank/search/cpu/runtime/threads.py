@@ -43,14 +43,32 @@ def map_in_threads(
     return list(map_items(function, items))
 
 
+def run_on_threads(function: Callable[[int], None], call_count: int, thread_count: int) -> None:
+    """Call `function(number)` concurrently for each number below `call_count` <= `thread_count`.
+
+    The calls share one job, which any of them can complete. Those that have not started by then
+    may be skipped.
+    """
+    if call_count <= 1 or getattr(_pools, "map_items", None):
+        map_in_threads(function, range(call_count), thread_count)
+        return
+    executor = _get_executor(thread_count)
+    futures = [executor.submit(function, number) for number in range(1, call_count)]
+    try:
+        function(0)
+    finally:
+        for future in [future for future in futures if not future.cancel()]:
+            future.result()
+
+
 @contextmanager
 def redirect_threads(map_items: Callable[..., Iterable[Any]]) -> Iterator[None]:
     """Run the calling thread's parallel work through `map_items` instead of its own pool."""
-    _pools.map_items = map_items
+    previous, _pools.map_items = getattr(_pools, "map_items", None), map_items
     try:
         yield
     finally:
-        _pools.map_items = None
+        _pools.map_items = previous
 
 
 def run_in_ranges(

@@ -1,0 +1,71 @@
+"""Distributes the tasks of a search among any number of threads.
+
+A search is a sequence of steps, each of which is a range of independent tasks. The thread that
+completes a step's last task publishes the next step. A thread therefore waits only for tasks that
+are running: one that starts late joins the current step, and one that never starts is not missed.
+"""
+
+from __future__ import annotations
+
+from numba import int64
+
+from refbank.search.cpu.query.workspace import SCHEDULE
+from refbank.search.cpu.runtime.atomics import (
+    compare_and_swap,
+    load_atomically,
+    store_atomically,
+    subtract_atomically,
+)
+from refbank.search.cpu.runtime.cancellation import poll_cancellation, sleep_microseconds
+from refbank.search.cpu.runtime.compiler import compile_inline
+from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
+
+FINISHED = -1  # in place of a step's number of tasks
+# An idle thread polls for about as long as a sleep and its wake-up cost, and then sleeps.
+SPIN_COUNT, IDLE_SLEEP_MICROSECONDS = 50_000, 20
+_UNCLAIMED, _INCOMPLETE = (list(SCHEDULE.fields).index(n) for n in ("unclaimed", "incomplete"))
+
+
+@compile_inline
+def _get_counter(schedule: StructPointer, index: int) -> Pointer:
+    return cast_pointer(schedule, int64) + index
+
+
+@compile_inline
+def claim_tasks(search: StructPointer) -> tuple[int, int]:
+    """Wait for tasks, and return their start and end. The range is empty once the search ends.
+
+    Ranges shrink towards the end of a step (guided self-scheduling), so threads finish together.
+    """
+    schedule, poll_count = search.schedule, 0
+    unclaimed = _get_counter(schedule, _UNCLAIMED)
+    while True:
+        count = load_atomically(unclaimed)
+        if count == FINISHED:
+            return 0, 0
+        if count:
+            size = count
+            if search.thread_count > 1:
+                # The limit may be that of another step, which affects only the balance.
+                size = max(1, min(count // (2 * search.thread_count), schedule.claim_limit))
+            if compare_and_swap(unclaimed, count, count - size):
+                start = schedule.task_count - count
+                return start, start + size
+        elif poll_count < SPIN_COUNT:
+            poll_count += 1
+        else:
+            poll_cancellation(search)
+            sleep_microseconds(IDLE_SLEEP_MICROSECONDS)
+
+
+@compile_inline
+def complete_tasks(schedule: StructPointer, count: int) -> bool:
+    """Return whether these were the step's last tasks. If so, call `publish_step`."""
+    return bool(subtract_atomically(_get_counter(schedule, _INCOMPLETE), count) == 0)
+
+
+@compile_inline
+def publish_step(schedule: StructPointer, task_count: int) -> None:
+    """Offer a positive `task_count` to all threads, or end the search with `FINISHED`."""
+    schedule.task_count = schedule.incomplete = task_count
+    store_atomically(_get_counter(schedule, _UNCLAIMED), task_count)

@@ -112,7 +112,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     ]
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
     for failpoint in list_failpoints():
-        if has_etcd or not failpoint.is_in_admission:
+        if has_etcd or not failpoint.is_in_rejoin:
             for action in ("kill", "stop"):
                 fault = functools.partial(interrupt_at_failpoint, failpoint, action)
                 faults[f"{action}@{failpoint.name}"] = fault

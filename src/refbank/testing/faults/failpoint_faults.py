@@ -27,8 +27,8 @@ class Failpoint:
     path: Path  # of the module, relative to the package
 
     @property
-    def is_in_admission(self) -> bool:
-        return "admission" in self.path.parts
+    def is_in_rejoin(self) -> bool:
+        return not {"rejoin", "etcd"}.isdisjoint(self.path.parts)
 
 
 def list_failpoints() -> list[Failpoint]:
@@ -46,7 +46,7 @@ def interrupt_at_failpoint(
     """Only the process at the failpoint is hit: a node's etcd member and workers keep running."""
     armed_path = testbed.failpoint_directory / f"{failpoint.name}.{action}"
     armed_path.touch()
-    if failpoint.is_in_admission:
+    if failpoint.is_in_rejoin:
         restart_with_empty_disks(testbed, testbed.choose_nodes(1))
     process_id = targets.wait_until_triggered(armed_path)
     hit_nodes = [i for i in testbed.nodes if testbed.cluster.get_process_id(i) == process_id]

@@ -1,5 +1,6 @@
 """The framed score protocol, over a raw socket to a real node."""
 
+import asyncio
 import contextlib
 import json
 import socket
@@ -133,3 +134,16 @@ def test_flood_counts_as_one_request_in_the_probes_of_other_credentials():
     requests.remove_request("finished")
     assert requests.count_competitors("healthy") == 1
     assert requests.count_competitors("faulty") == 50
+
+
+async def test_requests_of_one_credential_take_turns_in_the_event_loop():
+    requests, resumed_ids = OpenRequests(), []
+
+    async def resume_request(credential_id):
+        requests.add_request(credential_id)
+        await requests.wait_for_turn(credential_id)
+        resumed_ids.append(credential_id)
+
+    await asyncio.gather(*map(resume_request, [*50 * ["faulty"], "healthy"]))
+    assert resumed_ids.index("healthy") == 1
+    assert requests.is_flooding("faulty") and not requests.is_flooding("healthy")

@@ -6,7 +6,13 @@ from dataclasses import dataclass
 import pytest
 
 from refbank.protocol.messages import Credential
-from refbank.server.scoring.scheduling import Flow, Search, SearchQueue, assign_threads
+from refbank.server.scoring.scheduling import (
+    ORDINARY_SEARCH_COUNT,
+    Flow,
+    Search,
+    SearchQueue,
+    assign_threads,
+)
 from refbank.server.scoring.statistics import ScoringStatistics
 
 STEP_SECONDS = 0.002
@@ -99,6 +105,27 @@ def test_heavy_credential_leaves_a_thread_only_to_another_credential(neighbor_id
     node, heavy = SimulatedNode(2), Flow("heavy", "live", "door")
     node.run(20.0, (0.004, heavy, 0.02), (0.5, Flow(neighbor_id, "live", "hood")))
     assert node.used_seconds[heavy] / 20 == pytest.approx(expected_count, rel=0.1)
+
+
+def test_flood_leaves_a_thread_from_its_onset():
+    node, flood = SimulatedNode(2), Flow("faulty", "live", "door")
+    node.run(0.01, (1.0, HEALTHY))
+    for _ in range(40):
+        node.submit_search(flood)
+    node.run(0.1)
+    burst_seconds = ORDINARY_SEARCH_COUNT * PART_SECONDS
+    assert node.used_seconds[flood] == pytest.approx(0.1 + burst_seconds / 2)
+
+
+@pytest.mark.parametrize(("thread_count", "expected_count"), [(1, 0), (2, 0), (4, 2)])
+def test_flood_leaves_a_thread_to_the_event_loop_beside_an_ordinary_search(
+    thread_count, expected_count
+):
+    flow = Flow("faulty", "live", "door")
+    flood = [Search(flow, PART_SECONDS, virtual_start=4.0, is_excessive=True) for _ in range(8)]
+    ordinary = Search(HEALTHY, PART_SECONDS)
+    assigned = assign_threads([], [ordinary, *flood], thread_count, reserves_thread=True)
+    assert list(assigned) == [ordinary, *flood[:expected_count]]
 
 
 def test_ordinary_stations_are_served_in_order_of_arrival():

@@ -36,7 +36,7 @@ from refbank.server.api.routes import EVERYONE, Endpoint
 from refbank.server.api.score_requests import convert_patches, create_options
 from refbank.server.metrics import record_request
 from refbank.server.node import Node
-from refbank.server.scoring.scheduling import Flow
+from refbank.server.scoring.scheduling import ORDINARY_SEARCH_COUNT, Flow
 from refbank.server.scoring.service import check_query
 
 # A connection then yields the event loop, which would otherwise read up to 32 buffers from it.
@@ -65,6 +65,7 @@ class OpenRequests:
 
     def __init__(self) -> None:
         self._counts: dict[str, int] = {}
+        self._turns: dict[str, asyncio.Lock] = {}
 
     def add_request(self, credential_id: str) -> None:
         self._counts[credential_id] = self._counts.get(credential_id, 0) + 1
@@ -73,6 +74,15 @@ class OpenRequests:
         self._counts[credential_id] -= 1
         if self._counts[credential_id] == 0:
             del self._counts[credential_id]
+            self._turns.pop(credential_id, None)
+
+    def is_flooding(self, credential_id: str) -> bool:
+        return self._counts[credential_id] > ORDINARY_SEARCH_COUNT
+
+    async def wait_for_turn(self, credential_id: str) -> None:
+        """Resume at most one of the credential's requests in an iteration of the event loop."""
+        async with self._turns.setdefault(credential_id, asyncio.Lock()):
+            await asyncio.sleep(0)
 
     def count_competitors(self, credential_id: str) -> int:
         """For one of the credential's open requests. Another credential counts once, so that its
@@ -143,10 +153,12 @@ class _Session:
 
     def _record_piece(self, byte_count: int) -> bool:
         """Return whether the stream may receive more of the frame."""
+        self._turn_bytes += byte_count
         if not self._is_counted:
             self._is_counted = True
             self._open_requests.add_request(self._credential.credential_id)
-        self._turn_bytes += byte_count
+            if self._open_requests.is_flooding(self._credential.credential_id):
+                self._turn_bytes = _MAX_TURN_BYTES
         self._deadline.record_bytes(byte_count)
         if self._refusal is None and not self._reservation.try_reserve_bytes(byte_count):
             self._unreserved_bytes = byte_count
@@ -168,6 +180,7 @@ class _Session:
                 self._deadline.record_bytes(0)
             if frame is not None:
                 break
+            await self._open_requests.wait_for_turn(self._credential.credential_id)
         if self._stream.transport.get_write_buffer_size():
             raise ConnectionAbortedError("the caller sent a request before it read the last reply")
         if self._refusal is not None:

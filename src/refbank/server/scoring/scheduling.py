@@ -24,7 +24,7 @@ from refbank.server.scoring.congestion import CONGESTED_BACKLOG_SECONDS, Congest
 # A load is in thread-seconds: pending searches, plus finished ones, which decay.
 _USAGE_DECAY_SECONDS = 2.0
 _ORDINARY_LOAD_SECONDS = 0.25  # 2 parts a second of 50 ms each, and one more pending
-_ORDINARY_SEARCH_COUNT = 8  # of a credential at a time: the cameras of a line trigger together
+ORDINARY_SEARCH_COUNT = 8  # of a credential at a time: the cameras of a line trigger together
 # Each doubling of the excess load, in this unit, delays a search by 1 s. A search that has run for
 # this long also falls behind, by 1 s for each further unit.
 _LOAD_UNIT_SECONDS = 0.1
@@ -116,7 +116,8 @@ def assign_threads(
     """Return how many slices of each search may run. Started searches that are omitted must pause.
 
     `waiting` is in order of rank. With `reserves_thread`, long, background and excessive searches
-    leave one thread to the event loop and to the next live part.
+    leave one thread to the event loop and to the next live part. Excessive searches leave it in
+    addition to the threads of the more urgent searches.
     """
     claims = [
         (s.rank - (0.0 if s.is_paused else _PREEMPTION_SECONDS), False, s)
@@ -130,6 +131,8 @@ def assign_threads(
     assigned: dict[S, int] = {}
     for _, is_queued, search in heapq.merge(claims, new_claims, key=lambda claim: claim[0]):
         limit = free_count if search.may_use_last_thread else min(free_count, shared_count)
+        if search.is_excessive and assigned:
+            limit = min(limit, free_count - reserves_thread)
         if is_queued:
             is_paused = search.started_count and search not in assigned
             count = 0 if is_paused else min(search.queued_count, limit)
@@ -164,7 +167,9 @@ class SearchQueue(Generic[S]):
         )
         self._waiting_seconds = 0.0  # the sum of their `blocking_seconds`
         self._updated_at = self._reserved_until = -math.inf
-        self._last_undelayed = ("", -math.inf)  # that search's credential and arrival
+        self._burst_count = max(ORDINARY_SEARCH_COUNT, 2 * self.thread_count)
+        # The credential and arrival of the last undelayed search, and the last of another one.
+        self._undelayed_id, self._undelayed_at, self._other_undelayed_at = "", -math.inf, -math.inf
 
     def _list_loads(self, flow: Flow) -> tuple[_Load, _Load]:
         """Return the load of the flow's credential at that priority, and the flow's own."""
@@ -174,7 +179,7 @@ class SearchQueue(Generic[S]):
         account = self._loads[flow[:2]]
         load_seconds = account.get_used_seconds(now) + account.pending_seconds + estimated_seconds
         # A flood shows in its number of searches before it shows in their time.
-        burst_seconds = max(_ORDINARY_SEARCH_COUNT, 2 * self.thread_count) * estimated_seconds
+        burst_seconds = self._burst_count * estimated_seconds
         counted_seconds = (account.search_count + 1) * estimated_seconds
         return (
             compute_delay(load_seconds, _ORDINARY_LOAD_SECONDS)
@@ -208,9 +213,11 @@ class SearchQueue(Generic[S]):
         is_long = own.pending_seconds > own.search_count * _ORDINARY_LOAD_SECONDS
         is_saturated |= is_long and own.search_count >= self.thread_count
         # Alone on a node, a credential may use every thread.
-        other_id, arrived_at = self._last_undelayed
-        has_neighbor = other_id != flow.credential_id and now < arrived_at + _ACTIVITY_SECONDS
-        is_excessive = has_neighbor and delay_seconds >= _BACKGROUND_DELAY_SECONDS
+        is_last = self._undelayed_id == flow.credential_id
+        neighbor_at = self._other_undelayed_at if is_last else self._undelayed_at
+        is_excessive = now < neighbor_at + _ACTIVITY_SECONDS and (
+            delay_seconds >= _BACKGROUND_DELAY_SECONDS or account.search_count >= self._burst_count
+        )
         is_delayed = start > now + _PREEMPTION_SECONDS
         return Forecast(
             account_start=account_start,
@@ -227,7 +234,9 @@ class SearchQueue(Generic[S]):
     def add_search(self, search: S, forecast: Forecast, now: float) -> None:
         search.virtual_start, search.is_excessive = forecast.virtual_start, forecast.is_excessive
         if not forecast.is_delayed:
-            self._last_undelayed = (search.flow.credential_id, now)
+            if self._undelayed_id != search.flow.credential_id:
+                self._other_undelayed_at = self._undelayed_at
+            self._undelayed_id, self._undelayed_at = search.flow.credential_id, now
         account, own = self._list_loads(search.flow)
         account.last_virtual_start = forecast.account_start
         own.last_virtual_start = forecast.virtual_start

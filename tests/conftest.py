@@ -28,6 +28,14 @@ def pytest_pyfunc_call(pyfuncitem):
     return True
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_replica_sharing(tmp_path_factory):
+    """Keep the tests' stations out of the user's cache directory."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("REFBANK_SHARING_DIRECTORY", str(tmp_path_factory.mktemp("sharing")))
+        yield
+
+
 def encode_npy(array, **options):
     buffer = io.BytesIO()
     np.save(buffer, array, **options)

@@ -7,8 +7,7 @@ import time
 import pytest
 
 from refbank import errors
-from refbank.protocol.manifests import decode_manifest
-from refbank.server.distribution.heads import list_replica_blobs
+from refbank.protocol.manifests import decode_manifest, list_replica_blobs
 from refbank.storage.blobs import BlobStore
 
 PATH = "/v1/part-types/published/replica"

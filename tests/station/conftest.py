@@ -17,6 +17,7 @@ class Line:
         self.client, self.directory = client, directory
         self.part_type = f"part-{uuid.uuid4().hex[:8]}"
         self.now = time.time()
+        self.scoring = "cluster"  # whose verdicts follow the versions that `client` waits for
         self._rng = np.random.default_rng(0)
 
     def create_part_type(self, capacity=100):
@@ -29,7 +30,7 @@ class Line:
             station_id=station_id,
             state_directory=self.directory / (directory_name or station_id),
             clock=lambda: self.now,
-            **options,
+            **{"scoring": self.scoring, **options},
         )
 
     def sample_patches(self, count, offset=0.0):
@@ -105,6 +106,12 @@ def cluster(tmp_path_factory):
 def line(cluster, tmp_path):
     with cluster.create_client() as client:
         yield Line(client, tmp_path)
+
+
+@pytest.fixture(params=["cluster", "local"])
+def line_on_each_path(line, request):
+    line.scoring = request.param
+    return line
 
 
 @pytest.fixture

@@ -23,6 +23,7 @@ def open_station(tmp_path):
         """Return the station and its client. `head_version` is None without a quorum."""
         client = Mock(Client)
         client.get_cluster_identity.return_value = client.fetch_cluster_identity.return_value = None
+        client.get_confirmation_time.return_value = None
         client.get_part_type.return_value.dimension = 4
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
@@ -30,7 +31,8 @@ def open_station(tmp_path):
         head = SimpleNamespace(version=head_version, digest=str(head_version))
         client.get_manifest.return_value = head
         client.score_patches.side_effect = map(create_result, scored_versions)
-        return Station(client, "p", station_id="s", state_directory=tmp_path), client
+        options = {"station_id": "s", "state_directory": tmp_path, "scoring": "cluster"}
+        return Station(client, "p", **options), client
 
     return open_with_mock_client
 

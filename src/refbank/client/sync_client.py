@@ -8,7 +8,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Sequence
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, Future
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -19,6 +19,9 @@ from refbank.client.async_client import AsyncClient
 from refbank.concurrency import log_loop_error
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import check_replica_right, read_claims
+from refbank.protocol.heads import read_head_key
+from refbank.protocol.identity import ClusterIdentity
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -29,13 +32,7 @@ def _make_blocking(
 ) -> Callable[Concatenate[Client, P], T]:
     @functools.wraps(method)
     def call_method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        if os.getpid() != self._process_id:
-            raise InvalidInputError("this Client belongs to a parent process; create a new one")
-        with self._lock:
-            if not self._finalizer.alive:
-                raise InvalidInputError("this Client is closed")
-            coroutine = method(self._async_client, *args, **kwargs)
-            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        future = self.submit_call(lambda client: method(client, *args, **kwargs))
         try:
             return future.result()
         except CancelledError:
@@ -72,7 +69,7 @@ class Client:
         site: str | None = None,
     ) -> None:
         self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
-        self._process_id = os.getpid()
+        self._token, self._process_id = token.strip(), os.getpid()
         self._lock = threading.Lock()
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(
@@ -99,7 +96,35 @@ class Client:
             self._finalizer()
         self._thread.join()
 
-    get_cluster_identity = _make_blocking(AsyncClient.get_cluster_identity)
+    def _check_open(self) -> None:
+        if os.getpid() != self._process_id:
+            raise InvalidInputError("this Client belongs to a parent process; create a new one")
+        if not self._finalizer.alive:
+            raise InvalidInputError("this Client is closed")
+
+    def submit_call(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> Future[T]:
+        """Start `call` on the client's event loop. Closing the client cancels it."""
+        self._check_open()  # A forked child may have inherited the lock while it was held.
+        with self._lock:
+            self._check_open()
+            return asyncio.run_coroutine_threadsafe(call(self._async_client), self._loop)
+
+    # These send no request and skip the event loop, since each verdict of a Station calls them.
+
+    def get_cluster_identity(self) -> ClusterIdentity | None:
+        """See `AsyncClient.get_cluster_identity`."""
+        self._check_open()
+        return self._async_client.cluster_identity
+
+    def get_confirmation_time(self, part_type: str, version: int) -> float | None:
+        return self._async_client.get_confirmation_time(part_type, version)
+
+    def check_replica_right(self, part_type: str) -> None:
+        """Raise AuthenticationError unless the token says that it may replicate `part_type`."""
+        check_replica_right(read_claims(self._token), part_type)
+        read_head_key(self._token)
+
+    check_reachability = _make_blocking(AsyncClient.check_reachability)
     fetch_cluster_identity = _make_blocking(AsyncClient.fetch_cluster_identity)
     score_patches = _make_blocking(AsyncClient.score_patches)
     prepare_scoring = _make_blocking(AsyncClient.prepare_scoring)

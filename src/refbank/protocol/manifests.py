@@ -70,6 +70,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return [self.digest, self.ledger, self.row_changes, *self.list_recomputable_blobs()]
 
 
+def list_replica_blobs(manifest: Manifest) -> list[str]:
+    """Return all that a replica needs. No ledger chunk, checkpoint or contribution is among it."""
+    segments = [digest for shard in manifest.shards for digest in shard.list_blobs()]
+    return [manifest.digest, manifest.router, *segments]
+
+
 def encode_manifest(manifest: Manifest) -> bytes:
     return msgspec.json.encode(msgspec.structs.replace(manifest, digest=""))
 

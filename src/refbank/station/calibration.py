@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.files import AtomicFile
+from refbank.protocol.call_options import Priority
 from refbank.station.part_shapes import check_grid_width, convert_to_part
 from refbank.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
 from refbank.station.state_files import read_state_file, write_state_file
@@ -83,28 +84,30 @@ class Threshold:
     sample: Vectors  # (part, patch, dimension): the farthest patches of the highest-scoring parts
     min_patch_count: int  # of the smallest held-out part
     max_value: float  # the cap
-    _cached_bound: tuple[int, float] = (0, 0.0)
+    bounds: dict[int, float] = dataclasses.field(default_factory=dict)  # by version; never mutated
 
     @property
     def needs_recalibration(self) -> bool:
         """The lower bound can exceed the cap before the recalibration on its version ends."""
-        return self.calibration.needs_recalibration or self._cached_bound[1] > self.max_value
+        newest_bound = max(self.bounds.items(), default=(0, 0.0))[1]
+        return self.calibration.needs_recalibration or newest_bound > self.max_value
 
-    def compute_value(self, bank: RemoteBank, version: int) -> float:
+    def compute_value(self, bank: RemoteBank, version: int, priority: Priority = "live") -> float:
         """Return at most the threshold that a calibration on `version` gives.
 
         A part's sampled patches score at most as much as all its patches, and the k-th largest
         score of some parts is at most that of all parts.
         """
-        calibration, (cached_version, bound) = self.calibration, self._cached_bound
+        calibration = self.calibration
         if version == calibration.version:
             return calibration.threshold
-        if version != cached_version:
-            distances = bank.score_live_patches(self.sample, version=version).distances
-            scores = distances.reshape(len(self.sample), -1).max(axis=1)
+        if (bound := self.bounds.get(version)) is None:
+            result = bank.score_live_patches(self.sample, version=version, priority=priority)
+            scores = result.distances.reshape(len(self.sample), -1).max(axis=1)
             rank = compute_threshold_rank(calibration.part_count, calibration.false_reject_rate)
             bound = float(np.sort(scores)[-rank])
-            self._cached_bound = (version, bound)
+            # Verdicts still use the replica's current version while the next one is prepared.
+            self.bounds = dict([*list(self.bounds.items())[-1:], (version, bound)])
         return min(bound, self.max_value)
 
 
@@ -193,6 +196,7 @@ class _HeldOutParts:
             return
         is_stale = np.ones(len(self._bounds), np.bool_)
         try:
+            bank.client.check_reachability(bank.part_type, timeout_seconds=bank.timeout_seconds)
             if bank.has_version(*previous):
                 is_stale = np.isin(self._vector_ids, bank.list_removed_ids(previous[0], version))
         except UnavailableError as error:  # A plant that is cut off can still score.
@@ -281,6 +285,8 @@ class Calibrator:
         sample_indices, replaced = parts.select_sample_indices(), self.threshold
         write_state_file(self._path, (calibration, parts.file, sample_indices))
         threshold = parts.create_threshold(calibration, sample_indices, self._max_increase)
+        if previous is not None and replaced is not None:  # Any sample gives a lower bound.
+            threshold.bounds = {v: b for v, b in replaced.bounds.items() if v > calibration.version}
         self._parts, self.threshold = parts, threshold
         if calibration.needs_recalibration and not (previous and previous.needs_recalibration):
             logger.warning("the threshold is capped; call calibrate_threshold: %s", calibration)

@@ -1,18 +1,21 @@
-"""The calls to the shared bank that the sync and the calibration have in common."""
+"""The calls to the shared bank that verdicts, the sync and the calibration have in common."""
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, replace
 
 from numpy.typing import ArrayLike
 
+from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.protocol.call_options import Priority
+from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.scores import ScoreResult
-from refbank.vectors import VectorIds, Vectors
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.scoring.scorer import BankScorer
+from refbank.vectors import VectorIds, Vectors, convert_to_rows
 
 # Background requests are as small as two parts, so that a live part never queues for long.
 REQUEST_PATCH_COUNT = 1600
@@ -23,7 +26,13 @@ class RemoteBank:
     client: Client
     part_type: str
     extractor_id: str | None
+    scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
     timeout_seconds: float  # of each call
+
+    def limit_timeout(self, options: CallOptions) -> RemoteBank:
+        """Return this bank with the time that is left until the deadline as its timeout."""
+        seconds = options.timeout_seconds
+        return self if seconds is None else replace(self, timeout_seconds=round(seconds, 3))
 
     def read_head(self) -> Manifest | None:
         """Return the head from a quorum, or None before the first version."""
@@ -86,16 +95,12 @@ class RemoteBank:
         excluded_ids: VectorIds | None = None,
         priority: Priority = "live",
     ) -> ScoreResult:
-        return self.client.score_patches(
-            self.part_type,
-            patches,
-            version=version,
-            top_count=top_count,
-            excluded_vector_ids=excluded_ids,
-            priority=priority,
-            extractor_id=self.extractor_id,
-            timeout_seconds=self.timeout_seconds,
+        query = create_message(
+            ScoreQuery, version=version, top_count=top_count, extractor_id=self.extractor_id
         )
+        rows = convert_to_rows(patches, name="patches")
+        options = CallOptions(priority, time.monotonic() + self.timeout_seconds)
+        return self.scorer.score_patches(rows, query, excluded_ids, options)
 
     def score_patches(
         self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.station.calibration import Calibration
+from refbank.station.replica_status import ScoringPath
 from refbank.vectors import VectorIds
 
 
@@ -27,6 +28,9 @@ class Verdict:
     vector_ids: VectorIds | None = None
     # `threshold` is capped, so normal parts may fail too often until `calibrate_threshold`.
     needs_recalibration: bool = False
+    scoring: ScoringPath | None = None  # where the search ran
+    # Since a quorum last had `version` as its head; None if the station has no record of that.
+    seconds_since_confirmation: float | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,3 +63,7 @@ class StationState:
     has_shared_id: bool  # another PC uses this station ID
     cluster_id: str | None  # of the cluster that the state directory belongs to
     last_sync_error: str | None
+    scoring: ScoringPath  # where the next part is scored
+    scoring_reason: str
+    replica_version: int | None  # the loaded one
+    replica_error: str | None  # why the replica does not follow the head

@@ -4,18 +4,21 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import logging
+import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any, Self
+from typing import Self
 
-import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
+from refbank.cores import count_available_cores
 from refbank.errors import (
+    AuthenticationError,
     ConflictError,
     ForeignClusterError,
     InvalidInputError,
@@ -25,17 +28,24 @@ from refbank.errors import (
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
-from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.protocol.stations import MAX_REASON_LENGTH, ReceivedReport, StationReport
+from refbank.scoring.local.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
 from refbank.station.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.floor import VersionFloor
 from refbank.station.foreign import is_id_shared
+from refbank.station.inspector import Inspector
 from refbank.station.outbox import Outbox, OutboxEntry
-from refbank.station.part_shapes import check_grid_width, convert_to_part
+from refbank.station.part_shapes import convert_to_part
+from refbank.station.readiness import wait_until_ready
 from refbank.station.reference_set import ReferenceSet
 from refbank.station.remote_bank import RemoteBank
+from refbank.station.replica import StationReplica
+from refbank.station.replica_source import ClientSource
+from refbank.station.replica_status import ScoringMode
 from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
+from refbank.station.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
 from refbank.station.state_directory import open_state_directory
 from refbank.station.synchronizer import Synchronizer, SyncLimits
 from refbank.vectors import reshape_to_rows
@@ -48,7 +58,8 @@ INSPECTION_TIMEOUT_SECONDS = 10.0
 _REPORT_TIMEOUT_SECONDS = 2.0
 _OPEN_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
-_BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
+_MAX_DEFAULT_THREAD_COUNT = 4
+_MAX_THREAD_COUNT = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +75,8 @@ class Station:
         station_id: str,
         state_directory: Path | str,
         extractor_id: str | None = None,
+        scoring: ScoringMode = "auto",
+        thread_count: int | None = None,
         disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
         upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
@@ -74,6 +87,9 @@ class Station:
     ) -> None:
         """Open or create the state, also while the cluster is unreachable.
 
+        `scoring` is "local" for a replica of the bank in this process, "cluster" for the nodes, or
+        "auto" for the replica whenever this credential and PC can hold it and it is loaded.
+        `thread_count` threads search the replica; by default one for each core, and at most 4.
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
         count of the smallest calibration part.
@@ -98,12 +114,19 @@ class Station:
                 f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
                 "such as 0.05 for 5%"
             )
+        if scoring not in ("auto", "local", "cluster"):
+            raise InvalidInputError(f"scoring={scoring!r}; expected 'auto', 'local' or 'cluster'")
+        if thread_count is None:
+            thread_count = min(count_available_cores(), _MAX_DEFAULT_THREAD_COUNT)
+        elif thread_count not in range(1, _MAX_THREAD_COUNT + 1):
+            raise InvalidInputError(
+                f"thread_count={thread_count!r}; expected an integer from 1 to {_MAX_THREAD_COUNT}"
+            )
         limits = SyncLimits(
             upload_vectors_per_hour=upload_vectors_per_hour,
             retention_seconds=retention_seconds,
             max_retained_bytes=int(_RETAINED_DISK_SHARE * disk_budget_bytes),
         )
-        self._bank = RemoteBank(client, part_type, extractor_id, DEFAULT_TIMEOUT_SECONDS)
         self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
         self._min_patch_count = min_patch_count
         directory = Path(state_directory).absolute()
@@ -114,8 +137,15 @@ class Station:
             self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
             properties = self._database.read_properties()
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
-            self._floor, self._has_client_floor = VersionFloor(directory / "floor"), False
+            self._floor = VersionFloor(directory / "floor")
+            cluster_scorer = ClusterScorer(client, part_type, self._floor)
+            self._bank = RemoteBank(
+                client, part_type, extractor_id, cluster_scorer, DEFAULT_TIMEOUT_SECONDS
+            )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
+            self._paths = self._open_paths(directory, scoring, int(thread_count), cluster_scorer)
+            stack.callback(self._paths.close)
+            self._bank = dataclasses.replace(self._bank, scorer=self._paths)
             self._synchronizer = Synchronizer(
                 self._database, self._reference_set, self._binding, limits, clock
             )
@@ -127,7 +157,42 @@ class Station:
             stack.callback(self._calibrator.close)
             self._reports.start()
             stack.callback(self._reports.close)
+            self._inspector = Inspector(
+                bank=self._bank,
+                paths=self._paths,
+                floor=self._floor,
+                binding=self._binding,
+                calibrator=self._calibrator,
+                min_patch_count=min_patch_count,
+                request_report=self._reports.request_report,
+            )
+            if self._paths.replica is not None:
+                self._paths.replica.start(self._inspector)
+                stack.callback(self._paths.close)  # First, which ends every wait for a version.
             self._resources = stack.pop_all()
+
+    def _open_paths(
+        self, directory: Path, mode: ScoringMode, thread_count: int, scorer: ClusterScorer
+    ) -> ScoringPaths:
+        client, part_type, replica = self._bank.client, self.part_type, None
+        reason = "scoring='cluster'"
+        try:
+            if mode != "cluster":
+                client.check_replica_right(part_type)
+                replica = StationReplica(
+                    directory / "replica",
+                    part_type,
+                    functools.partial(ClientSource, client, part_type),
+                    self._binding,
+                    thread_count,
+                    STEADY_MEMORY_FACTOR if mode == "local" else COMPACTION_MEMORY_FACTOR,
+                )
+        except (AuthenticationError, OSError) as error:
+            if mode == "local":
+                raise
+            shutil.rmtree(directory / "replica", ignore_errors=True)
+            mode, reason = "cluster", str(error)
+        return ScoringPaths(mode, reason, self._floor, scorer, replica)
 
     def _check_or_adopt_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
         try:
@@ -147,20 +212,22 @@ class Station:
             self._check_or_adopt_cluster(directory, adopt_cluster_id)
             self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
             # The disk may be an old one, whose floor is below versions that the station has seen.
-            self._floor.advance_to_head(self._get_bank(_OPEN_TIMEOUT_SECONDS))
+            replica, started_at = self._paths.replica, time.monotonic()
+            head = self._floor.advance_to_head(
+                self._get_bank(_OPEN_TIMEOUT_SECONDS),
+                has_replica=replica is not None and replica.has_stored_version,
+            )
+            if replica is not None and head is not None:
+                replica.confirm_head(head.digest, started_at)
         except ForeignClusterError as error:
             logger.error("%s", error)
             self._synchronizer.last_error = error
             return
         except UnavailableError as error:
             logger.info("the station opens without the cluster's head: %s", error)
-        self._raise_client_floor()
-        self._bank.client.prepare_scoring(self.part_type)
-
-    def _raise_client_floor(self) -> None:
-        if not self._has_client_floor and self._floor.value and self._floor.value[0] > 0:
-            self._bank.client.raise_floor(self.part_type, *self._floor.value)
-        self._has_client_floor = True
+        self._paths.cluster_scorer.raise_client_floor()
+        if self._paths.mode != "local":
+            self._bank.client.prepare_scoring(self.part_type)
 
     def __enter__(self) -> Self:
         return self
@@ -183,14 +250,34 @@ class Station:
 
     def _fetch_dimension(self, timeout_seconds: float) -> int:
         part_type = self._bank.client.get_part_type(self.part_type, timeout_seconds=timeout_seconds)
+        return self._adopt_dimension(part_type.dimension)
+
+    def _adopt_dimension(self, dimension: int) -> int:
         with self._database.update_properties() as properties:
-            if properties.dimension not in (None, part_type.dimension):
+            if properties.dimension not in (None, dimension):
                 raise ConflictError(
                     f"state_directory holds patches of dimension {properties.dimension}, but "
-                    f"part_type={self.part_type!r} has dimension {part_type.dimension}"
+                    f"part_type={self.part_type!r} has dimension {dimension}"
                 )
-            properties.dimension = part_type.dimension
-        return part_type.dimension
+            properties.dimension = dimension
+        return dimension
+
+    def wait_until_ready(self, timeout_seconds: float = 300.0) -> None:
+        """Return once the chosen path can score, or raise the reason why it cannot.
+
+        With `scoring="auto"` it waits for the replica if that can be loaded, and accepts the
+        cluster otherwise or at the timeout.
+        """
+        self._check_open()
+        wait_until_ready(self._paths, self._bank, self._get_dimension, timeout_seconds)
+
+    def _get_dimension(self, timeout_seconds: float) -> int:
+        """A usable replica makes the cluster unnecessary."""
+        replica = self._paths.replica
+        if replica and self._paths.has_usable_replica() and (scorer := replica.get_scorer()):
+            return self._adopt_dimension(scorer.part_type.dimension)
+        self._binding.check_cluster(timeout_seconds)
+        return self._fetch_dimension(timeout_seconds)
 
     def add_approved_patches(self, patches: ArrayLike) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster."""
@@ -214,7 +301,9 @@ class Station:
         """
         with self._sync_lock:
             self._check_open()
-            receipts = self._synchronizer.sync_contributions(self._get_bank(timeout_seconds))
+            scorer = SyncScorer(self._paths, self._bank.client, self.part_type)
+            bank = dataclasses.replace(self._get_bank(timeout_seconds), scorer=scorer)
+            receipts = self._synchronizer.sync_contributions(bank)
             properties = self._database.read_properties()
             if self._synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.
@@ -239,74 +328,12 @@ class Station:
         the background on each new version. `timeout_seconds` applies to each request.
         """
         self._check_open()
-        self._binding.check_cluster(timeout_seconds)
-        dimension = self._fetch_dimension(timeout_seconds)
+        dimension = self._get_dimension(timeout_seconds)
+        floor = self._bank.client.get_floor(self.part_type)
+        self._paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
         return self._calibrator.calibrate_threshold(
             normal_parts, dimension, self._min_patch_count, false_reject_rate, timeout_seconds
         )
-
-    def _get_bank_until(self, deadline: float) -> RemoteBank:
-        return self._get_bank(round(max(deadline - time.monotonic(), 0.0), 3))
-
-    def _judge_part(self, patches: NDArray[Any], top_count: int | None, deadline: float) -> Verdict:
-        result = self._get_bank_until(deadline).score_live_patches(patches, top_count=top_count)
-        self._binding.check_identity(self._bank.client.get_cluster_identity())
-        score = float(np.nanmax(result.distances))
-        verdict = Verdict(
-            outcome="not_inspected",
-            reason="the station has no calibration; call calibrate_threshold",
-            score=score,
-            version=result.version,
-            distances=result.distances,
-            vector_ids=result.vector_ids,
-        )
-        if (threshold := self._calibrator.threshold) is not None:
-            self._calibrator.request_version(result.version)
-            was_capped = threshold.needs_recalibration
-            value = threshold.compute_value(self._get_bank_until(deadline), result.version)
-            if threshold.needs_recalibration != was_capped:
-                self._reports.request_report()
-            verdict = dataclasses.replace(
-                verdict,
-                outcome="pass" if score <= value else "fail",
-                reason=None,
-                threshold=value,
-                calibration_version=threshold.calibration.version,
-                needs_recalibration=threshold.needs_recalibration,
-            )
-            # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
-            min_patch_count = self._min_patch_count or threshold.min_patch_count
-            check_grid_width(patches.shape, min_patch_count, "patches")
-            if verdict.outcome == "pass" and len(result.distances) < min_patch_count:
-                reason = (
-                    f"the part is incomplete: patches has {len(result.distances)} rows; expected "
-                    f"at least min_patch_count={min_patch_count}"
-                    + _BATCH_HINT
-                    * (min_patch_count % len(result.distances) == 0)
-                )
-                verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
-        if self._floor.advance_version(result.version, result.digest):
-            return verdict
-        # A concurrent call has just returned a newer version.
-        return self._judge_part(patches, top_count, deadline)
-
-    def _judge_on_own_cluster(
-        self, part: NDArray[Any], top_count: int | None, timeout_seconds: float
-    ) -> Verdict:
-        deadline = time.monotonic() + timeout_seconds
-        if self._binding.is_refused:  # A cluster is foreign only until its restore is complete.
-            self._binding.check_cluster(timeout_seconds)
-        self._raise_client_floor()
-        try:
-            if self._floor.value is None:
-                self._binding.check_cluster(timeout_seconds)
-                self._floor.advance_to_head(self._get_bank_until(deadline))
-            return self._judge_part(part, top_count, deadline)
-        except RefbankError:
-            # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
-            if self._binding.identity and (observed := self._bank.client.get_cluster_identity()):
-                self._binding.check_identity(observed)
-            raise
 
     def inspect_part(
         self,
@@ -323,7 +350,7 @@ class Station:
         try:
             self._check_open()
             part = convert_to_part(patches, "patches")
-            return self._judge_on_own_cluster(part, top_count, timeout_seconds)
+            return self._inspector.inspect_part(part, top_count, timeout_seconds)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
@@ -337,11 +364,15 @@ class Station:
         client, floor = self._bank.client, self._floor.value
         if client.get_cluster_identity() != self._binding.identity:
             self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
+        choice = self._paths.select_paths()
         report = StationReport(
             session_id=session_id,
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),
             has_shared_id=self._has_foreign_uploads,
+            scoring=choice.paths[0],
+            scoring_reason=choice.reason[:MAX_REASON_LENGTH],
+            loaded_version=self._paths.get_status().version or None,
         )
         return client.send_station_report(
             self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
@@ -358,6 +389,7 @@ class Station:
             quarantined_ids = self._reference_set.list_quarantined_batch_ids()
             floor, error = self._floor.value, self._synchronizer.last_error
             threshold, cluster = self._calibrator.threshold, self._binding.identity
+            choice, replica = self._paths.select_paths(), self._paths.get_status()
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
@@ -392,4 +424,8 @@ class Station:
                 has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
                 cluster_id=None if cluster is None else cluster.cluster_id,
                 last_sync_error=None if error is None else str(error),
+                scoring=choice.paths[0],
+                scoring_reason=choice.reason,
+                replica_version=replica.version or None,
+                replica_error=None if replica.error is None else str(replica.error),
             )

@@ -27,6 +27,10 @@ class BaseCalls:
     def __init__(self, connection: Connection) -> None:
         self._connection, self._request = connection, connection.request_json
 
+    @property
+    def cluster_identity(self) -> ClusterIdentity | None:
+        return self._connection.cluster.identity
+
     async def get_cluster_identity(self) -> ClusterIdentity | None:
         """Return the identity of the cluster that has answered this client. Sends no request.
 

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
+
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import BaseCalls, create_message
 from refbank.protocol.call_options import Priority, select_priority
-from refbank.protocol.connection import Connection
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.limits import (
     validate_name,
 )
@@ -42,6 +44,7 @@ class ScoringCalls(BaseCalls):
         extractor_id: str | None = None,
         priority: Priority | None = None,
         timeout_seconds: float | None = None,
+        fail_fast: bool = False,
     ) -> ScoreResult:
         """Return each patch's exact nearest distance within one version.
 
@@ -50,6 +53,7 @@ class ScoringCalls(BaseCalls):
         patches get NaN and -1. The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
+        With `fail_fast`, the call does not wait for its timeout while no node is reachable.
         """
         query = create_message(
             ScoreQuery, version=version, top_count=top_count, extractor_id=extractor_id
@@ -58,7 +62,23 @@ class ScoringCalls(BaseCalls):
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
         scorer = self._get_scorer(part_type)
         priority = select_priority(priority, len(rows))
-        return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids, priority)
+        async with scorer.reachability.guard_call() if fail_fast else contextlib.nullcontext():
+            return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids, priority)
+
+    async def check_reachability(
+        self, part_type: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> None:
+        """Raise UnavailableError as early as `score_patches` with `fail_fast` would."""
+        async with self._get_scorer(part_type).reachability.guard_call():
+            await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
+
+    def get_confirmation_time(self, part_type: str, version: int) -> float | None:
+        """Return the last `time.monotonic` at which a quorum's head was seen at most at `version`.
+
+        Sends no request, and any thread may call it.
+        """
+        confirmation = self._scorers[part_type].confirmation if part_type in self._scorers else None
+        return confirmation[1] if confirmation and confirmation[0] <= version else None
 
     async def prepare_scoring(self, part_type: str) -> None:
         """Start to connect to the replicas, so that the first part waits for no handshake.

@@ -139,9 +139,13 @@ class Subscriber:
         served = await asyncio.to_thread(read_checked_file, self._served_path)
         return None if served is None else served.decode()
 
+    def unload_all_versions(self) -> None:
+        self.current, self._versions = None, {}
+
     async def discard_versions(self) -> None:
         """Serve nothing, also after a restart."""
-        self.current, self._versions, self._saved_digest = None, {}, ""
+        self.unload_all_versions()
+        self._saved_digest = ""
         await asyncio.to_thread(self._served_path.unlink, missing_ok=True)
 
     def unload_versions(

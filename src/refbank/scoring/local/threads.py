@@ -20,7 +20,11 @@ def _lower_priority() -> None:
         os.nice(_NICENESS)
 
 
-_executor = ThreadPoolExecutor(4, "loader", _lower_priority)
+def create_low_priority_executor(name: str) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(4, name, _lower_priority)
+
+
+_executor = create_low_priority_executor("loader")
 
 
 async def run_at_low_priority(function: Callable[[], T]) -> T:

@@ -21,6 +21,7 @@ from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.preconnection import connect_to_replicas
+from refbank.scoring.remote.reachability import Reachability
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
@@ -47,6 +48,18 @@ class Scorer:
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
+        self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
+        self.reachability = Reachability(self._list_node_urls, self._probe_node)
+
+    def _list_node_urls(self) -> list[str]:
+        connection, replicas = self._connection, self._route.replicas if self._route else ()
+        urls = dict.fromkeys([*connection.endpoints, *(replica.url for replica in replicas)])
+        return sorted(urls, key=lambda url: url != connection.get_last_answering_url())
+
+    async def _probe_node(self, url: str) -> None:
+        await self._connection.transport.request_bytes(
+            url, "GET", "/health", timeout_seconds=DEFAULT_TIMEOUT_SECONDS
+        )
 
     def raise_floor(self, version: int, digest: str) -> None:
         if self.floor is None or version > self.floor[0]:
@@ -77,6 +90,7 @@ class Scorer:
 
     async def close(self) -> None:
         await cancel_tasks([task for task in (self._refresh_task, self._preparation) if task])
+        await self.reachability.close()
         await self._fan_out.close()
 
     async def _refresh_route(self) -> None:
@@ -96,6 +110,8 @@ class Scorer:
             self._route_url = connection.get_last_answering_url()
         self._route = msgspec.json.decode(body, type=Route)
         self._route_cluster_id = connection.cluster.cluster_id
+        if self._route.has_quorum:
+            self.confirmation = (self._route.version, time.monotonic())
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
         # Stations that start together must not refresh together.

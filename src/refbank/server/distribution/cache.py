@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from refbank.banks.local_rows import list_stored_manifests
-from refbank.server.distribution.heads import list_replica_blobs
+from refbank.protocol.manifests import list_replica_blobs
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT
 from refbank.storage.blobs import BlobStore
 from refbank.storage.partial_blobs import PARTIAL_SUFFIX

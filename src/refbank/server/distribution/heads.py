@@ -6,7 +6,7 @@ import asyncio
 from collections import defaultdict
 
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.protocol.manifests import Manifest
+from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
 from refbank.server.cluster.coordinator import Coordinator
@@ -16,12 +16,6 @@ from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
 
 _CATALOG_LAG_SECONDS = 2.0  # another node may have announced a head that this one learns soon
 _LIVE_MEMBERS_SECONDS = 1.0
-
-
-def list_replica_blobs(manifest: Manifest) -> list[str]:
-    """Return all that a replica needs. No ledger chunk, checkpoint or contribution is among it."""
-    segments = [digest for shard in manifest.shards for digest in shard.list_blobs()]
-    return [manifest.digest, manifest.router, *segments]
 
 
 class HeadFeed:

@@ -1,0 +1,109 @@
+"""Reads large blobs into memory that the stations of one PC share.
+
+A mapping of the blob's file would be shared too, but a later change on the disk would reach the
+search unchecked, as a wrong distance or a crash. This memory has no file behind it, is verified by
+each station that maps it, and is freed when the last one unmaps it.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import mmap
+import os
+import sys
+import time
+from pathlib import Path
+
+from blake3 import blake3
+
+from refbank.scoring.local.sharing import LOCK_POLL_SECONDS, HostRegistry
+from refbank.storage.blobs import BlobStore, MissingBlobError
+
+MIN_SHARED_BYTES = 2**20
+_HUGE_PAGE_BYTES = 2**21
+_MADV_COLLAPSE = 25  # Linux 6.1; it gives shared memory huge pages, which it lacks by default
+
+
+def _is_intact(content: memoryview, digest: str) -> bool:
+    return blake3(content).hexdigest() == digest
+
+
+class SharedBlobStore(BlobStore):
+    def __init__(self, directory: Path, registry: HostRegistry) -> None:
+        super().__init__(directory)
+        self._registry = registry
+
+    def read(self, digest: str) -> memoryview:
+        try:
+            size = self.get_path(digest).stat().st_size
+        except FileNotFoundError:
+            raise MissingBlobError(digest) from None
+        if size >= MIN_SHARED_BYTES:
+            with contextlib.suppress(OSError):
+                if (content := self._read_shared(digest, size)) is not None:
+                    return content
+        return super().read(digest)
+
+    def _copy_blob(self, digest: str, memory: mmap.mmap) -> None:
+        """Raises CorruptBlobError."""
+        for chunk in self.read_chunks(digest):
+            with contextlib.suppress(ValueError):  # The file has grown, so its check will fail.
+                memory.write(chunk)
+
+    def _acquire_lock(self, digest: str) -> contextlib.ExitStack:
+        lock, stack = self._registry.create_lock(digest), contextlib.ExitStack()
+        while not lock.try_acquire():
+            time.sleep(LOCK_POLL_SECONDS)
+        stack.callback(lock.release)
+        return stack
+
+    if sys.platform == "linux":
+
+        def _map_from_peer(self, name: str, size: int) -> memoryview | None:
+            """A mapping keeps a descriptor open, which the same user's processes can reopen."""
+            for process_id in {peer.process_id for peer in self._registry.list_peers()}:
+                with contextlib.suppress(OSError):
+                    for path in list(Path(f"/proc/{process_id}/fd").iterdir()):
+                        with contextlib.suppress(OSError, ValueError):
+                            if os.readlink(path) == f"/memfd:{name} (deleted)":
+                                with path.open("rb") as file:
+                                    memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+                                return memoryview(memory)[:size]
+            return None
+
+        def _create_memory(self, name: str, digest: str, size: int) -> memoryview:
+            with open(os.memfd_create(name), "w+b") as file:
+                for chunk in self.read_chunks(digest):
+                    file.write(chunk)
+                file.truncate(size + -size % _HUGE_PAGE_BYTES)
+                memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            # One page a call, because `madvise` holds the GIL.
+            with contextlib.suppress(OSError):
+                for start in range(0, len(memory), _HUGE_PAGE_BYTES):
+                    memory.madvise(_MADV_COLLAPSE, start, _HUGE_PAGE_BYTES)
+                    time.sleep(0)
+            return memoryview(memory)[:size]
+
+        def _read_shared(self, digest: str, size: int) -> memoryview | None:
+            if not hasattr(os, "memfd_create"):
+                return None
+            name = f"refbank-{digest}"
+            with self._acquire_lock(digest):
+                if (content := self._map_from_peer(name, size)) is None:
+                    return self._create_memory(name, digest, size)
+            return content if _is_intact(content, digest) else None
+
+    elif sys.platform == "win32":
+
+        def _read_shared(self, digest: str, size: int) -> memoryview | None:
+            memory = mmap.mmap(-1, size, tagname=f"refbank-{digest}-{size}")  # opens or creates
+            with self._acquire_lock(digest):
+                if not _is_intact(memoryview(memory), digest):
+                    self.check_blob(digest)  # Another station may fill the same memory.
+                    self._copy_blob(digest, memory)
+            return memoryview(memory).toreadonly()
+
+    else:
+
+        def _read_shared(self, digest: str, size: int) -> memoryview | None:
+            return None

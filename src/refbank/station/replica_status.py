@@ -1,0 +1,55 @@
+"""The state of a station's replica, and which scoring path follows from it. No I/O."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Literal
+
+ScoringMode = Literal["auto", "local", "cluster"]
+ScoringPath = Literal["local", "cluster"]
+
+# A replica whose updates fail for this long, although nodes answer, may hide a retraction.
+MAX_FAILING_SECONDS = 60.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplicaStatus:
+    """Times are those of `time.monotonic`."""
+
+    version: int = 0  # the loaded one; 0 if none
+    head_version: int | None = None  # the newest that is known to exist
+    behind_since: float | None = None  # the start of the current wait for a version
+    error: Exception | None = None  # of the last attempt to follow the head
+    is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
+    failing_since: float | None = None  # nodes announce a version that cannot be loaded
+
+    def describe_lag(self, floor_version: int) -> str:
+        if self.error is not None:
+            return f"{type(self.error).__name__}: {self.error}"
+        if self.head_version == 0:
+            return "the bank is empty: no version yet"
+        if self.version == 0:
+            return "the replica is loading"
+        return f"the replica has version={self.version}, and is loading version>={floor_version}"
+
+
+@dataclass(frozen=True)
+class PathChoice:
+    paths: tuple[ScoringPath, ...]  # each is tried if those before it are unavailable
+    reason: str
+
+
+def select_paths(
+    mode: ScoringMode, status: ReplicaStatus, floor_version: int, now: float
+) -> PathChoice:
+    """A verdict from the cluster can raise the floor above the replica, which then cannot bridge
+    an outage. So "auto" stays on a usable replica unless that has stopped following the head."""
+    if status.version < max(floor_version, 1):
+        paths: tuple[ScoringPath, ...] = ("local",) if mode == "local" else ("cluster", "local")
+        return PathChoice(paths, status.describe_lag(floor_version))
+    if status.failing_since is None:
+        return PathChoice(("local",), "the replica is loaded")
+    reason = f"the replica cannot load version={status.head_version}: {status.describe_lag(0)}"
+    if mode == "auto" and (status.is_blocked or now - status.failing_since > MAX_FAILING_SECONDS):
+        return PathChoice(("cluster", "local"), reason)
+    return PathChoice(("local",), reason)

@@ -40,17 +40,22 @@ test-alerts:
 	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
 
-# Each emulated CPU takes over an hour, so use `make -j4 test-arm`.
+# Each emulated CPU takes one core and about 15 minutes, so use `make -j3 test-arm`.
 ARM_DIRECTORY ?= .tools/arm
-ARM_CPUS := neoverse-n1 neoverse-v1 neoverse-n2 neoverse-v2
-# The other search tests start Python processes, which the emulator does not follow.
-ARM_TESTS := simd self_check cancellation far_data index exactness separators
+# Without dot products, with them (Jetson Orin), and with SVE too. scripts/run-on-arm has more.
+ARM_CPUS ?= cortex-a57 cortex-a78ae neoverse-v1
+# The kernel check reaches every search kernel. Tests that train on large banks take hours in
+# emulated BLAS, and the emulator does not follow a test into a new Python process.
+ARM_TESTS ?= tests/search/test_simd.py tests/search/test_self_check.py \
+  tests/search/test_exactness.py tests/search/test_index.py -k 'test_simd or check_reaches \
+  or any_valid_floats or extreme_codes or canonical or bounds_are_inclusive or excluded \
+  or verdict_mode or same_results or offset_by_four'
 
 test-arm: $(ARM_CPUS:%=test-arm-%)
 
 test-arm-%: $(ARM_DIRECTORY)/installed
 	scripts/run-on-arm $(ARM_DIRECTORY) $* -m pytest -q -p no:cacheprovider --timeout=0 \
-	  $(ARM_TESTS:%=tests/search/test_%.py) -k 'not memory_stays' $(PYTEST_ARGUMENTS)
+	  $(ARM_TESTS) $(PYTEST_ARGUMENTS)
 
 $(ARM_DIRECTORY)/installed: .venv/installed-test
 	scripts/provide-arm-emulator $(ARM_DIRECTORY) $(BIN)/python

@@ -6,14 +6,22 @@ import sys
 from pathlib import Path
 
 import pytest
+from numba.core.codegen import get_host_cpu_features
 
 from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 
+AVX2_FEATURES = "+avx,+avx2,+fma,+bmi,+bmi2"
 TARGETS = {
-    "avx2": {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma,+bmi,+bmi2"},
+    "avx_vnni": {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": f"{AVX2_FEATURES},+avxvnni"},
+    "avx2": {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": AVX2_FEATURES},
     "portable": {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""},
 }
-OLDER_PATHS = {"avx512_vnni": ["avx2", "portable"], "avx2": ["portable"], "portable": []}
+OTHER_PATHS = [
+    name
+    for name, target in TARGETS.items()
+    if name != INSTRUCTION_SET
+    and set(target["NUMBA_CPU_FEATURES"].split(",")) <= {"", *get_host_cpu_features().split(",")}
+]
 RUN_TESTS = """
 import sys, pytest
 from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
@@ -22,7 +30,7 @@ sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 """
 
 
-@pytest.mark.parametrize("instruction_set", OLDER_PATHS[INSTRUCTION_SET])
+@pytest.mark.parametrize("instruction_set", OTHER_PATHS)
 def test_path_is_exact(instruction_set):
     paths = [
         Path(__file__).with_name(name)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from llvmlite import binding
 from numba import config, njit
 from numba.core.codegen import get_host_cpu_features
 
@@ -17,6 +18,27 @@ Kernel = Callable[..., Any]
 
 # NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override the host's CPU.
 _CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+_BYTE_DOT_PRODUCT = """
+define i32 @multiply(<16 x i8> %first, <16 x i8> %second) {
+  %left = sext <16 x i8> %first to <16 x i32>
+  %right = sext <16 x i8> %second to <16 x i32>
+  %products = mul <16 x i32> %left, %right
+  %sum = call i32 @llvm.vector.reduce.add.v16i32(<16 x i32> %products)
+  ret i32 %sum
+}
+declare i32 @llvm.vector.reduce.add.v16i32(<16 x i32>)
+"""
+
+
+def _has_arm_dot_product() -> bool:
+    """Return whether LLVM emits `sdot`. Linux hosts imply it by CPU name, and list no feature."""
+    if not (triple := binding.get_process_triple()).startswith(("aarch64", "arm64")):
+        return False
+    binding.initialize_native_target()
+    binding.initialize_native_asmprinter()
+    cpu_name = binding.get_host_cpu_name() if config.CPU_NAME is None else config.CPU_NAME
+    machine = binding.Target.from_triple(triple).create_target_machine(cpu_name, _CPU_FEATURES)
+    return "sdot" in machine.emit_assembly(binding.parse_assembly(_BYTE_DOT_PRODUCT))
 
 
 def detect_instruction_set() -> str:
@@ -24,7 +46,9 @@ def detect_instruction_set() -> str:
     enabled = set(_CPU_FEATURES.split(","))
     if {"+avx512vnni", "+avx512bw"} <= enabled:
         return "avx512_vnni"
-    return "avx2" if "+avx2" in enabled else "portable"
+    if "+avx2" in enabled:
+        return "avx_vnni" if "+avxvnni" in enabled else "avx2"
+    return "arm_dot_product" if _has_arm_dot_product() else "portable"
 
 
 INSTRUCTION_SET = detect_instruction_set()

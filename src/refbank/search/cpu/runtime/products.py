@@ -29,22 +29,32 @@ from refbank.search.cpu.runtime.simd import (
 # AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
 QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
 STEP_BYTES = 16
-_REGISTER_LANES = {"avx512_vnni": 16, "avx2": 8, "portable": 4}[INSTRUCTION_SET]
-# Registers that can hold sums while leaving enough for the operands.
-_SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET == "avx512_vnni" else 8
+# The int32 lanes of a register, and the registers that can hold sums besides the operands.
+_REGISTER_LANES, _SUM_REGISTER_COUNT = {
+    "avx512_vnni": (16, 16),
+    "avx_vnni": (8, 8),
+    "avx2": (8, 8),
+    "arm_dot_product": (4, 16),
+    "portable": (4, 8),
+}[INSTRUCTION_SET]
 _REGISTER = ir.VectorType(INT32, _REGISTER_LANES)
+_SIGN_BITS = _REGISTER([0x80808080 - 2**32] * _REGISTER_LANES)  # -128 in every byte
 
 
 def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
     """Add to each int32 lane the products of the `bits`-wide integers packed in that lane.
 
-    16-bit operands are signed. Of 8-bit operands, `first` is unsigned and `second` is signed.
+    16-bit operands are signed. Of 8-bit operands, `second` is signed, and `first` is unsigned
+    except for "arm_dot_product", whose instruction has no mixed signs.
     """
     packed_type = ir.VectorType(ir.IntType(bits), _REGISTER_LANES * 32 // bits)
-    if INSTRUCTION_SET == "avx512_vnni":
-        name = f"llvm.x86.avx512.{'vpdpbusd' if bits == 8 else 'vpdpwssd'}.512"
+    if INSTRUCTION_SET in ("avx512_vnni", "avx_vnni"):
+        name = f"llvm.x86.avx512.{'vpdpbusd' if bits == 8 else 'vpdpwssd'}.{32 * _REGISTER_LANES}"
         return emit_call(builder, name, _REGISTER, sums, first, second)
     first, second = builder.bitcast(first, packed_type), builder.bitcast(second, packed_type)
+    if INSTRUCTION_SET == "arm_dot_product" and bits == 8:
+        name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
+        return emit_call(builder, name, _REGISTER, sums, first, second)
     word_type = ir.VectorType(INT16, 2 * _REGISTER_LANES)
     if INSTRUCTION_SET == "avx2":
         if bits == 8:
@@ -97,6 +107,19 @@ def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
     builder.position_at_end(end)
 
 
+def _emit_lane_sum(builder: Any, sums: Any) -> Any:
+    return emit_call(builder, f"llvm.vector.reduce.add.v{_REGISTER_LANES}i32", INT32, sums)
+
+
+def _emit_sign_correction(builder: Any, query: Any, byte_count: Any) -> Any:
+    """Return the dot product of the int8 `query` with -128 in every element."""
+    sums = cgutils.alloca_once_value(builder, _REGISTER(None))
+    with _emit_steps(builder, byte_count) as start:
+        codes = emit_load(builder, builder.gep(query, [start]), _REGISTER)
+        builder.store(_emit_multiply_add(builder, builder.load(sums), _SIGN_BITS, codes, 8), sums)
+    return _emit_lane_sum(builder, builder.load(sums))
+
+
 def _emit_prefetch_step(builder: Any, cursor: Any, byte_count: Any) -> None:
     """Prefetch `byte_count` bytes at the pointer in `cursor`, and advance it."""
     start = builder.bitcast(builder.load(cursor), INT8.as_pointer())
@@ -125,6 +148,9 @@ def multiply_tile(
     lanes, bits = lane_count.literal_value, matrix.dtype.bitwidth
     register_count = lanes // _REGISTER_LANES
     result_type = types.UniTuple(VectorType(types.int32, lanes), len(queries))
+    # Flipping its sign bit turns an unsigned byte u into the signed u - 128, and
+    # u . q = (u - 128) . q - (-128) . q, whose last term is the same for all lanes.
+    flips_signs = INSTRUCTION_SET == "arm_dot_product" and bits == 8
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         def emit_address(pointer: Any, index: Any, stride: int, offset: int) -> Any:
@@ -133,12 +159,18 @@ def multiply_tile(
 
         prefetch_cursor = cgutils.alloca_once_value(builder, values[5])
         query_pointers = cgutils.unpack_tuple(builder, values[3])
+        initial_sums = cgutils.unpack_tuple(builder, values[4])
+        if flips_signs:
+            initial_sums = [
+                builder.sub(bias, _emit_sign_correction(builder, pointer, values[2]))
+                for bias, pointer in zip(initial_sums, query_pointers, strict=True)
+            ]
         sums = [
             [
                 cgutils.alloca_once_value(builder, emit_broadcast(builder, bias, _REGISTER_LANES))
                 for _ in range(register_count)
             ]
-            for bias in cgutils.unpack_tuple(builder, values[4])
+            for bias in initial_sums
         ]
         # Each pass over the matrix computes as many sums as fit in registers.
         pass_width = min(register_count, max(1, _SUM_REGISTER_COUNT // len(queries)))
@@ -152,6 +184,8 @@ def multiply_tile(
                         offset = word_start * lanes + 4 * _REGISTER_LANES * column
                         address = emit_address(values[0], start, lanes, offset)
                         columns[column] = emit_load(builder, address, _REGISTER)
+                        if flips_signs:
+                            columns[column] = builder.xor(columns[column], _SIGN_BITS)
                     for pointer, query_sums in zip(query_pointers, sums, strict=True):
                         word = emit_load(
                             builder, emit_address(pointer, start, 1, word_start), INT32
@@ -191,7 +225,6 @@ def multiply_nibbles(typing_context: Any, nibbles: Any, query: Any, half_width: 
                 builder.store(
                     _emit_multiply_add(builder, builder.load(total), elements, codes, 8), total
                 )
-        name = f"llvm.vector.reduce.add.v{_REGISTER_LANES}i32"
-        return emit_call(builder, name, INT32, builder.add(*map(builder.load, sums)))
+        return _emit_lane_sum(builder, builder.add(*map(builder.load, sums)))
 
     return types.int32(nibbles, query, types.int64), generate_code

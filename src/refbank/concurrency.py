@@ -4,10 +4,24 @@ from __future__ import annotations
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+
+
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """Return uvloop's loop, or the standard one where uvloop is not installed, as on Windows."""
+    try:
+        import uvloop
+    except ImportError:
+        return asyncio.new_event_loop()
+    return uvloop.new_event_loop()
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
+        return runner.run(coroutine)
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import os
+import sqlite3
+import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,9 +15,19 @@ from blake3 import blake3
 
 from refbank.errors import ConflictError, InvalidInputError
 
+try:
+    import fcntl
+except ImportError:  # Windows
+    fcntl = None  # type: ignore[assignment]
+
+_IS_WINDOWS = sys.platform == "win32"
+_O_OBTAIN_DIR = 0x2000  # lets the C runtime of Windows open a directory
+_OPEN_FILE_RETRY_DELAYS_SECONDS = (0.01, 0.02, 0.05, 0.1, 0.3, 0.5)
+LOCK_FILE_NAME = "lock"
+
 
 def sync_file(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    descriptor = os.open(path, os.O_RDWR | _O_OBTAIN_DIR if _IS_WINDOWS else os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -23,7 +35,34 @@ def sync_file(path: Path) -> None:
 
 
 def sync_directory(directory: Path) -> None:
-    sync_file(directory)
+    try:
+        sync_file(directory)
+    except OSError:
+        # Windows syncs only directories that the user may write, and not on every file system.
+        if not _IS_WINDOWS:
+            raise
+
+
+def replace_file(source: Path, target: Path) -> None:
+    """Rename durably. Windows refuses while a reader or a virus scanner has either file open."""
+    for delay_seconds in _OPEN_FILE_RETRY_DELAYS_SECONDS if _IS_WINDOWS else ():
+        try:
+            source.replace(target)
+            break
+        except PermissionError:
+            time.sleep(delay_seconds)
+    else:
+        source.replace(target)
+    sync_directory(target.parent)
+
+
+def delete_unused_file(path: Path) -> None:
+    """Windows cannot delete an open or mapped file, which then stays until the next cleanup."""
+    try:
+        path.unlink(missing_ok=True)
+    except PermissionError:
+        if not _IS_WINDOWS:
+            raise
 
 
 def create_directory(directory: Path) -> None:
@@ -34,21 +73,42 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-@contextlib.contextmanager
-def lock_directory(directory: Path, owner: str) -> Iterator[None]:
-    """Create `directory` and hold its exclusive lock. `owner` names the user in the error."""
-    create_directory(directory)
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
+def _acquire_lock(stack: contextlib.ExitStack, directory: Path, uses_file: bool) -> bool:
+    if fcntl is None:  # SQLite has the operating system's file locks on every platform.
+        connection = sqlite3.connect(directory / LOCK_FILE_NAME, 0, check_same_thread=False)
+        stack.callback(connection.close)
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"another {owner} is using {directory}") from None
+            connection.executescript("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
+                raise
+            return False
+        return True
+    if uses_file:
+        descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+    else:
+        descriptor = os.open(directory, os.O_RDONLY)
+    stack.callback(os.close, descriptor)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    # A forked child shares the lock, and closing the descriptor alone would not release it.
+    stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+    return True
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path, owner: str, *, uses_file: bool = False) -> Iterator[None]:
+    """Create `directory` and hold its exclusive lock. `owner` names the user in the error.
+
+    With `uses_file`, and always on Windows, the lock is on a file in it. NFS needs that.
+    """
+    create_directory(directory)
+    with contextlib.ExitStack() as stack:
+        if not _acquire_lock(stack, directory, uses_file):
+            raise ConflictError(f"another {owner} is using {directory}")
         yield
-    finally:
-        # A forked child shares the lock, and closing the descriptor alone would not release it.
-        fcntl.flock(descriptor, fcntl.LOCK_UN)
-        os.close(descriptor)
 
 
 class AtomicFile:
@@ -68,13 +128,13 @@ class AtomicFile:
 
     def commit(self, path: Path) -> None:
         os.fsync(self._file.fileno())
-        self._path.replace(path)
-        sync_directory(path.parent)
+        self._file.close()
+        replace_file(self._path, path)
 
     def discard(self) -> None:
         """Release the file. After `commit`, the published file stays."""
         self._file.close()
-        self._path.unlink(missing_ok=True)
+        delete_unused_file(self._path)
 
 
 def write_file_atomically(path: Path, data: bytes) -> None:

@@ -2,16 +2,15 @@
 
 from __future__ import annotations
 
-import fcntl
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import msgspec
 
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
-from refbank.errors import ConflictError, InvalidInputError
-from refbank.files import create_directory, read_checked_file, write_checked_file
+from refbank.errors import InvalidInputError
+from refbank.files import lock_directory, read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import validate_name
@@ -44,19 +43,9 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
         return self.cluster.list_lineage()
 
 
-@contextmanager
-def lock_backup(directory: Path) -> Iterator[None]:
-    """Exclude a concurrent backup, which would delete this one's blobs as superseded.
-
-    Backups are often on NFS, where an exclusive lock needs a file that is open for writing.
-    """
-    create_directory(directory)
-    with (directory / "lock").open("w") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"another backup is writing to {directory}") from None
-        yield
+def lock_backup(directory: Path) -> AbstractContextManager[None]:
+    """Exclude a concurrent backup, which would delete this one's blobs as superseded."""
+    return lock_directory(directory, "backup", uses_file=True)  # Backups are often on NFS.
 
 
 def read_backup_index(directory: Path) -> BackupIndex:

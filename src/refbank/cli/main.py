@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import gc
+import io
 import sys
 from collections.abc import Callable, Sequence
 from importlib import import_module
 
 import typer
 
-from refbank.errors import RefbankError
+from refbank.errors import InvalidInputError, RefbankError
 
 # name: ("module:function or Typer group" within this package, summary)
 COMMANDS = {
@@ -31,6 +32,8 @@ COMMANDS = {
     "backup": ("backup:run_backup_command", "Copy a running cluster's data to a directory."),
     "restore": ("restore:run_restore_command", "Load a backup into an empty cluster."),
 }
+# These run nodes, fork, or call `pread` from a kernel.
+POSIX_COMMANDS = ("demo", "cluster", "node", "simulate", "verify")
 
 
 def _skip_command() -> None:
@@ -70,7 +73,14 @@ def _load_command(command_name: str | None) -> Callable[..., object]:
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     command_name = next((argument for argument in arguments if argument in COMMANDS), None)
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.platform == "win32":
+        sys.stdout.reconfigure(encoding="utf-8")  # A pipe's code page lacks most characters.
     try:
+        if sys.platform == "win32" and command_name in POSIX_COMMANDS:
+            raise InvalidInputError(
+                f"`refbank {command_name}` does not run on Windows; run it on Linux. Stations, "
+                "clients and the commands that call a cluster run on both"
+            )
         _load_command(command_name)(arguments, prog_name="refbank")
     except (RefbankError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)

@@ -13,7 +13,6 @@ from typing import Annotated
 
 import msgspec
 import typer
-import uvloop
 
 from refbank.banks.backup import (
     BackupEntry,
@@ -34,7 +33,7 @@ from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_c
 from refbank.cli.output import create_progress, format_time
 from refbank.client.restore import RestoreClient
 from refbank.client.sync_client import Client
-from refbank.concurrency import gather_or_cancel
+from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
@@ -198,10 +197,10 @@ def run_restore_command(
         settings = read_config_file(config, ClientConfig)
         if remaining or revoke or not index.entries:
             credentials = _select_credentials(index, config, keep_credentials, revoke or ())
-            uvloop.run(
+            run_coroutine(
                 _restore_entries(client, settings, directory, list(remaining.values()), credentials)
             )
-        uvloop.run(_record_ancestors(settings, index))
+        run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
     print(

@@ -12,7 +12,7 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.files import AtomicFile, create_directory
+from refbank.files import AtomicFile, create_directory, delete_unused_file
 from refbank.protocol.limits import validate_digest
 
 T = TypeVar("T")
@@ -143,12 +143,12 @@ class BlobStore:
             pass
 
     def delete(self, digest: str) -> None:
-        self.get_path(digest).unlink(missing_ok=True)
+        delete_unused_file(self.get_path(digest))
 
     def delete_partial_files(self) -> None:
         """Remove what a crash left. No writer may be open."""
         for path in self.directory.glob(f"*{AtomicFile.SUFFIX}"):
-            path.unlink()
+            delete_unused_file(path)
 
     def _check_digest(self, digest: str, hasher: blake3) -> None:
         if hasher.hexdigest() != digest:

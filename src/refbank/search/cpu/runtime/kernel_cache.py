@@ -29,8 +29,9 @@ class KernelCacheFiles:
         self._environment = (source_digest, numba.__version__, sys.implementation.cache_tag)
 
     def _get_path(self, key: object) -> Path:
-        digest = blake3(repr((self._environment, key)).encode()).hexdigest(16)
-        return self._directory / f"{self._function_name}-{digest}.kernel"
+        """The name is short, because Windows limits a path to 260 characters."""
+        identity = repr((self._function_name, self._environment, key))
+        return self._directory / f"{blake3(identity.encode()).hexdigest(16)}.kernel"
 
     def load(self, key: object) -> Any:
         with suppress(OSError):

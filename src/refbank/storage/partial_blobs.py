@@ -7,7 +7,7 @@ import os
 
 from blake3 import blake3
 
-from refbank.files import sync_directory
+from refbank.files import delete_unused_file, replace_file
 from refbank.storage.blobs import BlobStore
 
 PARTIAL_SUFFIX = ".download"
@@ -52,11 +52,10 @@ class PartialBlob:
             if is_intact := hasher.hexdigest() == self._digest:
                 os.fsync(file.fileno())
         if is_intact:
-            self._path.replace(self._final_path)
-            sync_directory(self._path.parent)
+            replace_file(self._path, self._final_path)
         else:
             self.discard()
         return is_intact
 
     def discard(self) -> None:
-        self._path.unlink(missing_ok=True)
+        delete_unused_file(self._path)

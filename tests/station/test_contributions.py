@@ -53,7 +53,7 @@ def test_the_upload_budget_sends_the_farthest_first_and_the_rest_waits(line):
 
 
 def test_a_backlog_larger_than_the_pool_is_covered_in_passes(line, monkeypatch):
-    monkeypatch.setattr(summary, "POOL_BYTES", 640 * 4 * line.DIMENSION)
+    monkeypatch.setattr(summary, "choose_pool_size", lambda *_: 640)
     line.create_part_type(capacity=1000)
     batches = [line.sample_patches(1000, offset) for offset in (0, 0, 50, 0)]
     batches[1][777] = 9.0
@@ -68,6 +68,25 @@ def test_a_backlog_larger_than_the_pool_is_covered_in_passes(line, monkeypatch):
     record = line.client.get_contribution(line.part_type, receipt.contribution_id)
     assert receipt.row_count == 200
     assert radius <= record.residual_radius <= 1.3 * greedy_radius
+
+
+def test_wide_rows_beyond_the_smallest_pool_are_sent_farthest_first(line, monkeypatch):
+    monkeypatch.setattr(summary, "POOL_BYTES", 640 * 4 * line.DIMENSION)
+    line.create_part_type(capacity=1000)
+    patches = line.sample_patches(4000)
+    with line.open_station(upload_vectors_per_hour=200) as station:
+        station.add_approved_patches(patches)
+        (receipt,) = line.sync_station(station)
+    assert receipt.digest == compute_vectors_digest(patches[select_greedy(patches, 200)])
+
+
+@pytest.mark.parametrize(
+    ("dimension", "available_mib", "expected_mib"),
+    [(256, 64_000, 128), (1536, 64_000, 768), (1536, 1200, 300), (1536, 0, 128), (4096, 9e4, 1024)],
+)
+def test_pool_grows_for_wide_rows_only_within_the_memory(dimension, available_mib, expected_mib):
+    size = summary.choose_pool_size(dimension, int(available_mib * 2**20))
+    assert size == expected_mib * 2**20 // (4 * dimension)
 
 
 def test_patches_that_the_full_bank_covers_are_withheld(line):

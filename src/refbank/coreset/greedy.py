@@ -32,6 +32,7 @@ SUBSET_DIVISOR = 4
 MAX_DEPENDENT_FRACTION = 0.4  # a self-search does not pay if more rows are not isolated
 BOUNDED_QUERY_SPEEDUP = 8  # Queries with tight upper bounds repay less of an index's training.
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 512, 16384
+MAX_BATCH_BYTES = 2**24  # The allocator maps a much larger batch anew, and each page faults.
 
 
 @dataclass(frozen=True, eq=False)
@@ -221,7 +222,9 @@ class _Selection:
             self.covering_indices[batch[is_nearer]] = nearest[is_nearer]
 
         # Each thread gathers its own batch, which would otherwise be the serial bottleneck.
-        batch_size = min(max(len(rows) // self._thread_count + 1, MIN_BATCH_SIZE), MAX_BATCH_SIZE)
+        max_size = min(MAX_BATCH_SIZE, MAX_BATCH_BYTES // self._vectors[0].nbytes)
+        batch_count = -(-len(rows) // (max_size * self._thread_count)) * self._thread_count
+        batch_size = max(-(-len(rows) // batch_count), MIN_BATCH_SIZE)
         batches = [rows[start : start + batch_size] for start in range(0, len(rows), batch_size)]
         map_in_threads(update_batch, batches, self._thread_count)
 

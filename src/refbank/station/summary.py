@@ -3,22 +3,50 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.cores import count_available_cores, lower_thread_priority
 from refbank.coreset import extend_greedy
+from refbank.memory import read_available_memory_bytes
 from refbank.search import ExactIndex, search_indexes
+from refbank.search.cpu.runtime.threads import redirect_threads
 from refbank.station.reference_set import PatchState, ReferenceSet, Segment
 from refbank.vectors import Vectors
 
-POOL_BYTES = 128 * 2**20  # of the candidates that one greedy run sees
+POOL_BYTES = 128 * 2**20  # of the candidates that one greedy run sees, at least
+# Each pass reads all candidates, and a pool of few wide rows needs many passes.
+_WIDE_POOL_ROW_COUNT = 2**17
+_MAX_POOL_BYTES = 2**30
+_MAX_POOL_MEMORY_SHARE = 0.25  # of the available memory
+_MAX_THREAD_COUNT = 4
 _POOL_ROWS_PER_SELECTION = 32
 _SEARCH_BYTES = 32 * 2**20
 _FLOAT32_ERROR = 2e-6  # a score's relative error, and its rounding to float32
 
 Indices = NDArray[np.intp]
+
+
+def choose_pool_size(dimension: int, available_bytes: int) -> int:
+    """Return the number of candidates that one greedy run may hold in memory."""
+    row_bytes = 4 * dimension
+    limit_bytes = min(_MAX_POOL_BYTES, int(_MAX_POOL_MEMORY_SHARE * available_bytes))
+    return max(POOL_BYTES // row_bytes, min(_WIDE_POOL_ROW_COUNT, limit_bytes // row_bytes))
+
+
+@contextmanager
+def _use_low_priority_threads() -> Iterator[int]:
+    """Run the search's parallel work on threads that yield to live parts. Yield their count."""
+    thread_count = min(count_available_cores(), _MAX_THREAD_COUNT)
+    with (
+        ThreadPoolExecutor(thread_count, "refbank-summary", lower_thread_priority) as executor,
+        redirect_threads(executor.map),
+    ):
+        yield thread_count
 
 
 @dataclass(frozen=True)
@@ -69,9 +97,8 @@ class Candidates:
             if len(part):
                 yield item.array_id, part
 
-    def _read_chunks(self, indices: Indices, chunk_bytes: int) -> Iterator[tuple[Indices, Vectors]]:
+    def _read_chunks(self, indices: Indices, chunk_size: int) -> Iterator[tuple[Indices, Vectors]]:
         """Yield the ascending `indices` with their vectors. Unreadable candidates are dropped."""
-        chunk_size = chunk_bytes // (4 * self._dimension)
         for start in range(0, len(indices), chunk_size):
             chunk = indices[start : start + chunk_size]
             vectors, count = np.empty((len(chunk), self._dimension), np.float32), 0
@@ -89,11 +116,17 @@ class Candidates:
         """Lower the distances of the uncovered candidates to those to the kept `points`."""
         if len(uncovered := self.find_uncovered()) == 0:
             return
-        index = ExactIndex.build(points, expected_query_count=len(uncovered))
-        for indices, vectors in self._read_chunks(uncovered, _SEARCH_BYTES):
-            bounds = self._distances[indices].astype(np.float64)
-            distances, _ = search_indexes([index], vectors, upper_bounds=bounds)
-            self._distances[indices] = np.minimum(bounds, distances)
+        chunk_size = _SEARCH_BYTES // (4 * self._dimension)
+        with _use_low_priority_threads() as thread_count:
+            index = ExactIndex.build(
+                points, thread_count=thread_count, expected_query_count=len(uncovered)
+            )
+            for indices, vectors in self._read_chunks(uncovered, chunk_size):
+                bounds = self._distances[indices].astype(np.float64)
+                distances, _ = search_indexes(
+                    [index], vectors, upper_bounds=bounds, thread_count=thread_count
+                )
+                self._distances[indices] = np.minimum(bounds, distances)
 
     def _choose_pool(self, uncovered: Indices, pool_size: int) -> Indices:
         """Return the farthest candidates and an even sample, which keeps every mode in view."""
@@ -102,24 +135,33 @@ class Candidates:
         sample = np.linspace(0, len(uncovered) - 1, half_size).astype(np.intp)
         return uncovered[np.union1d(farthest, sample)]
 
+    def _select_from_pool(self, pool: Indices, max_count: int) -> Vectors:
+        """Return the selected vectors. The pool's memory is free again afterwards."""
+        for indices, vectors in self._read_chunks(pool, len(pool)):
+            distances = self._distances[indices]
+            with _use_low_priority_threads() as thread_count:
+                result = extend_greedy(
+                    vectors, distances, max_count, self._threshold, thread_count=thread_count
+                )
+            self._distances[indices] = result.distances
+            self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
+            return vectors[result.selected_indices]
+        return np.empty((0, self._dimension), np.float32)
+
     def select_farthest(self, max_count: int) -> tuple[Vectors, NDArray[np.int64]]:
         """Select until all candidates are covered or `max_count` are selected.
 
         Return their vectors and batch IDs. The order is exactly farthest-first if the uncovered
         candidates fit in the pool. Otherwise each pass selects from a pool, then updates all.
         """
-        pool_size = POOL_BYTES // (4 * self._dimension)
+        pool_size = choose_pool_size(self._dimension, read_available_memory_bytes())
         selections = [np.empty((0, self._dimension), np.float32)]
         while len(self._selected) < max_count and len(pool := self.find_uncovered()):
             count, is_complete = max_count - len(self._selected), len(pool) <= pool_size
             if not is_complete:
                 pool = self._choose_pool(pool, pool_size)
                 count = min(count, pool_size // _POOL_ROWS_PER_SELECTION)
-            for indices, vectors in self._read_chunks(pool, POOL_BYTES):
-                result = extend_greedy(vectors, self._distances[indices], count, self._threshold)
-                self._distances[indices] = result.distances
-                self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
-                selections.append(vectors[result.selected_indices])
+            selections.append(self._select_from_pool(pool, count))
             if not is_complete and len(selections[-1]):
                 self.cover_with(selections[-1])
         segment_indices = np.searchsorted(self._starts, self._selected, "right") - 1

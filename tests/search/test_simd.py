@@ -99,18 +99,18 @@ def test_integer_products(rng):
 def test_integer_products_of_extreme_codes(rng, matrix_type, matrix_range, query_type, query_limit):
     @numba.njit
     def multiply_codes(matrix, queries, products):
-        codes = get_pointer(queries[0]), get_pointer(queries[1])
-        biases = np.int32(-3), np.int32(5)
+        codes = get_pointer(queries[0]), get_pointer(queries[1]), get_pointer(queries[2])
+        biases = np.int32(-3), np.int32(5), np.int32(0)
         sums = multiply_tile(get_pointer(matrix), 32, 4 * len(matrix), codes, biases, None, 0)
-        for index in range(2):
+        for index in range(3):
             simd.store_vector(get_pointer(products[index]), simd.convert_to_float(sums[index]))
 
-    lane_width, products = 4 // np.dtype(matrix_type).itemsize, np.empty((2, 32), np.float32)
+    lane_width, products = 4 // np.dtype(matrix_type).itemsize, np.empty((3, 32), np.float32)
     for word_count in 4, 8, 1024:
         matrix = rng.choice(matrix_range, (word_count, 32, lane_width))
         matrix[:, 0], matrix[:, 1] = matrix_range
-        queries = rng.choice([-query_limit, query_limit], (2, word_count, lane_width))
+        queries = rng.choice([-query_limit, query_limit], (3, word_count, lane_width))
         queries[0] = query_limit
         multiply_codes(matrix.astype(matrix_type), queries.astype(query_type), products)
-        expected = np.einsum("ijk,qik->qj", matrix, queries) + np.array([[-3], [5]])
+        expected = np.einsum("ijk,qik->qj", matrix, queries) + np.array([[-3], [5], [0]])
         assert_array_equal(products, expected.astype(np.float32))

@@ -173,14 +173,14 @@ def multiply_tile(
             for bias in initial_sums
         ]
         # Each pass over the matrix computes as many sums as fit in registers.
-        pass_width = min(register_count, max(1, _SUM_REGISTER_COUNT // len(queries)))
+        pass_width = max(1, _SUM_REGISTER_COUNT // len(queries))
         for first in range(0, register_count, pass_width):
             with _emit_steps(builder, values[2]) as start:
                 if first == 0 and prefetch_start != types.none:
                     _emit_prefetch_step(builder, prefetch_cursor, values[6])
                 for word_start in range(0, STEP_BYTES, 4):
                     columns = {}
-                    for column in range(first, first + pass_width):
+                    for column in range(first, min(first + pass_width, register_count)):
                         offset = word_start * lanes + 4 * _REGISTER_LANES * column
                         address = emit_address(values[0], start, lanes, offset)
                         columns[column] = emit_load(builder, address, _REGISTER)

@@ -1,5 +1,7 @@
 """What was acknowledged once is not screened again, and a recovery keeps every review."""
 
+import contextlib
+import sqlite3
 import subprocess
 import sys
 
@@ -84,3 +86,26 @@ def test_recovery_keeps_held_and_rejected_uploads(tmp_path, create_rows, metadat
         with pytest.raises(errors.ContributionRejectedError):
             client.submit_contribution("door", rows, station_id="s2", sequence=1)
         client.wait_until_published(client.approve_contribution("door", held_id))
+
+
+def test_upload_that_an_old_sqlite_file_holds_stays_approved(tmp_path, create_rows):
+    path, old_path = tmp_path / "metadata.sqlite", tmp_path / "old.sqlite"
+    with LocalCluster(tmp_path, 1) as cluster:
+        client, rows = cluster.create_client(), 1000 * create_rows(100, 1)
+        create_bank(client, create_rows)
+        approved_id, held_id = (hold_upload(client, rows, name) for name in ("s1", "s2"))
+        with (
+            contextlib.closing(sqlite3.connect(path)) as source,
+            contextlib.closing(sqlite3.connect(old_path)) as target,
+        ):
+            source.backup(target)
+        client.wait_until_published(client.approve_contribution("door", approved_id))
+        cluster.stop_node(0)
+        for file_path in tmp_path.glob("metadata.sqlite*"):
+            file_path.unlink()
+        old_path.rename(path)
+        run_command("cluster", "recover", "--config", cluster.get_config_path(0), "--yes")
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        assert [h.contribution_id for h in client.list_held_contributions("door")] == [held_id]
+        assert client.get_status().part_types[0].held_count == 1

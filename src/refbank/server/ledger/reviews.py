@@ -30,8 +30,25 @@ class Reviews:
         self._name = archive.name
 
     async def list_held_contributions(self) -> list[HeldContribution]:
-        result = await self._coordinator.transact(reads=[keys.format_held_prefix(self._name)])
-        return [e.review for e in held_uploads.decode_held_entries(result.records, self._name)]
+        """Also end the review of each upload that the ledger has.
+
+        A recovery from an old store, or a node without screening, leaves such a record.
+        """
+        prefixes = [keys.format_held_prefix(self._name), keys.format_entry_prefix(self._name)]
+        seen, history = await self._ingest.read_ledger(prefixes), self._archive.store.history
+        entries = held_uploads.decode_held_entries(seen.records, self._name)
+        acknowledged_ids = await self._archive.fetcher.read_locally(
+            lambda: {
+                identifier
+                for identifier in (entry.review.contribution_id for entry in entries)
+                if keys.format_contribution_key(self._name, identifier) in seen.records
+                or history.get_contribution(identifier) is not None
+            }
+        )
+        for entry in entries:
+            if entry.review.contribution_id in acknowledged_ids:
+                await self._forget_upload(seen, entry)
+        return [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
 
     async def list_pending_contributions(self) -> list[ContributionRecord]:
         result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])

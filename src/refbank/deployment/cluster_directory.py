@@ -134,7 +134,6 @@ class ClusterDirectory:
         description = self.read_description()
         members = [*description.members, member]
         check_members(members)
-        self.keys.check_new_member(member)
         bundle_directory = self.get_bundle_directory(member.node_id)
         if bundle_directory.exists():
             raise ConflictError(f"{bundle_directory} exists; choose another node_id")

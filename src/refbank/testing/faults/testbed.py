@@ -31,6 +31,7 @@ from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient
 from refbank.testing.history.events import QuorumChange, Recovery, Restore
 from refbank.testing.local_cluster import LocalCluster
+from refbank.testing.shared_secret import share_secret
 
 PLANT_COUNT = 2
 _SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
@@ -124,6 +125,8 @@ class FaultTestbed:
             environment=lambda index: self._environment | self.node_environments.get(index, {}),
             command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
         )
+        if options.previous_release is not None:
+            share_secret(self.cluster)
         for index in self.nodes:
             self._mount_disk(self.cluster.get_data_directory(index))
         self.plants = [self._create_plant(f"plant-{index}") for index in range(PLANT_COUNT)]

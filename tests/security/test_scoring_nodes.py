@@ -12,7 +12,14 @@ from refbank import AsyncClient, Client, errors
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.credentials import derive_scoring_token, issue_credential
 from refbank.protocol.heads import HeadStatement, sign_head
-from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER, encode_identity
+from refbank.protocol.identity import (
+    CLUSTER_HEADER,
+    CLUSTER_ID_HEADER,
+    ClusterIdentity,
+    add_ancestors,
+    encode_identity,
+    sign_lineage,
+)
 from refbank.protocol.node_tokens import Audience
 from refbank.protocol.replication import HeadResponse
 from refbank.protocol.signatures import SigningKey
@@ -232,6 +239,30 @@ async def test_station_detects_a_forged_head(
         source = client.create_version_source("published", BlobStore(tmp_path))
         with pytest.raises(errors.UnavailableError, match="signed"):
             await source.wait_for_head(None, 0)
+
+
+async def test_client_follows_no_unsigned_restore(shared_cluster, admin_client):
+    identity = admin_client.fetch_cluster_identity()
+    restored = add_ancestors(
+        ClusterIdentity(cluster_id="new", created_at_ms=1), identity.list_lineage(), 1
+    )
+    keys = [shared_cluster.directory.keys.read_signing_key(), SigningKey("other")]
+
+    async def send_health(_):
+        header = encode_identity(restored, [sign_lineage(keys[-1], restored)])
+        return web.Response(headers={CLUSTER_HEADER: header})
+
+    application = web.Application()
+    application.router.add_get("/health", send_health)
+    async with (
+        test_utils.TestServer(application) as server,
+        AsyncClient([str(server.make_url(""))], shared_cluster.admin_token) as client,
+    ):
+        with pytest.raises(errors.UnavailableError):
+            await client.fetch_cluster_identity(timeout_seconds=1)
+        assert await client.get_cluster_identity() is None
+        keys.pop()
+        assert await client.fetch_cluster_identity() == restored
 
 
 def test_secret_file_of_another_node_is_refused(shared_cluster):

@@ -53,9 +53,9 @@ def run_station(client, rows):
             receipt = client.submit_contribution(
                 "door", rows, station_id="s1", sequence=sequence, **TIMEOUT
             )
-            version = client.wait_until_published(receipt, **TIMEOUT)
+            client.wait_until_published(receipt, **TIMEOUT)
             for _ in range(20):
-                result = client.score_patches("door", rows, min_version=version, **TIMEOUT)
+                result = client.score_patches("door", rows, **TIMEOUT)
                 assert result.distances.max() == 0
                 if stopped.wait(0.1):
                     return

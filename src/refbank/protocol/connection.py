@@ -15,7 +15,7 @@ import msgspec
 from refbank.concurrency import cancel_tasks
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.cluster_tracker import ClusterTracker
-from refbank.protocol.credentials import derive_scoring_token
+from refbank.protocol.credentials import derive_scoring_token, read_public_key
 from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
@@ -46,8 +46,13 @@ class Connection:
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
         self.token, self.cluster = token.strip(), ClusterTracker()
+        public_key = None
+        with contextlib.suppress(AuthenticationError):  # The first call reports a malformed token.
+            public_key = read_public_key(self.token)
         try:
-            self.transport = Transport(self._create_authorization, ca_certificate, self.cluster)
+            self.transport = Transport(
+                self._create_authorization, ca_certificate, self.cluster, public_key
+            )
         except OSError as error:
             raise InvalidInputError(
                 f"cannot load ca_certificate={ca_certificate}: {error}"

@@ -3,19 +3,21 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
 from refbank.formats import DECODE_ERRORS
+from refbank.protocol.signatures import SigningKey, verify_signature
 
 CLUSTER_HEADER = "Refbank-Cluster"  # in each response: the node's ClusterIdentity as JSON
 CLUSTER_ID_HEADER = "Refbank-Cluster-Id"  # in a request: a node of another cluster refuses it
 
+T = TypeVar("T")
 Relation = Literal["same", "descendant", "foreign"]
 
 
@@ -122,18 +124,51 @@ def add_ancestors(
     )
 
 
-def encode_identity(identity: ClusterIdentity) -> str:
-    return msgspec.json.encode(identity).decode()
+class _SignedIdentity(ClusterIdentity, frozen=True, kw_only=True):
+    signatures: tuple[str, ...] = ()
+
+
+def _encode_lineage(identity: ClusterIdentity) -> bytes:
+    lineage = [(item.cluster_id, item.authority_digest) for item in identity.list_lineage()]
+    return msgspec.json.encode((lineage, identity.created_at_ms, identity.restored_at_ms))
 
 
 @functools.lru_cache(maxsize=16)
-def _decode_identity(encoded: str) -> ClusterIdentity:
+def sign_lineage(key: SigningKey, identity: ClusterIdentity) -> str:
+    return key.sign_message("lineage", _encode_lineage(identity))
+
+
+@functools.lru_cache(maxsize=16)
+def verify_lineage(public_key: str, cluster_header: str) -> bool:
+    """Return whether the cluster has signed the restores that the header claims, if any.
+
+    A restore makes a station discard its versions, so no scoring-only node may invent one.
+    """
+    identity = _decode_identity(cluster_header, _SignedIdentity)
+    message = _encode_lineage(identity)
+    return not identity.ancestors or any(
+        verify_signature(public_key, "lineage", message, s) for s in identity.signatures[:4]
+    )
+
+
+def encode_identity(identity: ClusterIdentity, signatures: Sequence[str] = ()) -> str:
+    if signatures:
+        identity = _SignedIdentity(**msgspec.structs.asdict(identity), signatures=tuple(signatures))
+    return msgspec.json.encode(identity).decode()
+
+
+def _decode_identity(encoded: str, identity_type: type[T]) -> T:
     try:
-        return msgspec.json.decode(encoded, type=ClusterIdentity)
+        return msgspec.json.decode(encoded, type=identity_type)
     except DECODE_ERRORS as error:
         raise UnavailableError(f"the header {CLUSTER_HEADER} is malformed: {error}") from error
 
 
+@functools.lru_cache(maxsize=16)
+def _decode_cached(encoded: str) -> ClusterIdentity:
+    return _decode_identity(encoded, ClusterIdentity)
+
+
 def read_cluster_header(headers: Mapping[str, str]) -> ClusterIdentity | None:
     encoded = headers.get(CLUSTER_HEADER)
-    return None if encoded is None else _decode_identity(encoded)
+    return None if encoded is None else _decode_cached(encoded)

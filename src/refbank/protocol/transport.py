@@ -17,7 +17,13 @@ from aiohttp.http import StreamWriter
 
 from refbank import errors
 from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
-from refbank.protocol.identity import CLUSTER_ID_HEADER, ClusterIdentity, read_cluster_header
+from refbank.protocol.identity import (
+    CLUSTER_HEADER,
+    CLUSTER_ID_HEADER,
+    ClusterIdentity,
+    read_cluster_header,
+    verify_lineage,
+)
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
 
@@ -149,8 +155,10 @@ class Transport:
         token: str | Authenticator,
         ca_certificate: Path | str | None = None,
         guard: ClusterGuard | None = None,
+        public_key: str | None = None,
     ) -> None:
-        self._guard = guard
+        """With `public_key`, a response that claims a restore without its signature is refused."""
+        self._guard, self._public_key = guard, public_key
         self._token = token
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
@@ -170,6 +178,11 @@ class Transport:
 
     async def _check_response(self, url: str, response: aiohttp.ClientResponse) -> None:
         observed = read_cluster_header(response.headers)
+        key = self._public_key
+        if key and observed and not verify_lineage(key, response.headers[CLUSTER_HEADER]):
+            if response.status == errors.AuthenticationError.http_status:  # It has another key.
+                await _raise_for_status(url, response)
+            raise NodeUnreachableError(f"{url} claims a restore that the cluster has not signed")
         # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.
         if self._guard is not None and (observed is not None or response.status < 500):
             self._guard.check_node(url, observed)

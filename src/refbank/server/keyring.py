@@ -19,7 +19,7 @@ from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
 from refbank.protocol.signatures import SigningKey
 
 SECRET_FORMAT_VERSION = 1
-_CACHED_TOKEN_COUNT = 32_768  # A verification takes about 0.1 ms, and a cached one 0.1 us.
+_CACHED_TOKEN_COUNT = 32_768  # A verification takes 130 us, and a cached one 0.4 us.
 
 
 class NodeSecrets(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -85,8 +85,10 @@ class Keyring:
         self.credential = credentials.read_claims(self._token)
         self.public_key = credentials.read_public_key(self._token) or ""
         self._token_keys, self._legacy_token = {self.public_key}, None
+        self.private_keys = [] if key is None else [key]  # one for each issuer of valid tokens
         if secrets.shared_secret:
-            self._token_keys.add(SigningKey(secrets.shared_secret).public_key)
+            self.private_keys.append(shared_key := SigningKey(secrets.shared_secret))
+            self._token_keys.add(shared_key.public_key)
             self._legacy_token = credentials.sign_legacy_token(secrets.shared_secret, credential)
         self._verify_cached = functools.lru_cache(_CACHED_TOKEN_COUNT)(self._verify_token)
         self.create_headers = functools.lru_cache(4096)(self._create_headers)

@@ -14,7 +14,7 @@ import msgspec
 from refbank.files import read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
-from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
@@ -135,7 +135,7 @@ class Catalog:
         if (seal := self._get_seal()) is not None and after and keys.IDENTITY not in records:
             names = {key.rpartition("/")[2] for key in records}
             heads = {name: head for name, head in seal.heads.items() if name in names}
-            seal = Seal(signature=seal.signature, heads=heads)
+            seal = msgspec.structs.replace(seal, heads=heads)
         return CatalogUpdate(
             position=self.position, after_revision=after, records=records, seal=seal
         )
@@ -155,13 +155,20 @@ class Catalog:
                 s: self._signed_heads.get(s) or sign_head(key, s) for s in statements
             }
             heads = {s.part_type.name: head for s, head in self._signed_heads.items()}
-            self._seal = create_seal(key, self.position, self._records, heads)
+            self._seal = create_seal(key, self.position, self._records, heads, self.identity)
         return self._seal
 
     def get_signed_head(self, part_type: str) -> SignedHead | None:
         """Return None on a scoring-only node that no storage node's signature has reached yet."""
         seal = self._get_seal()
         return seal.heads.get(part_type) if seal else None
+
+    def list_lineage_signatures(self, identity: ClusterIdentity) -> list[str]:
+        """Return this node's own signatures of `identity`, and the one that it has received."""
+        private_keys = self._keyring.private_keys if self._keyring else []
+        received = [self._seal.lineage_signature] if self._seal else []
+        own = [sign_lineage(key, identity) for key in private_keys]
+        return list(dict.fromkeys(filter(None, [*own, *received])))
 
     def get_requested_position(self) -> Position:
         """Return the position after which this node asks its peers for records."""
@@ -183,7 +190,7 @@ class Catalog:
         if self._keyring is None or records is None or seal is None:
             return None
         if update.after_revision and (own := self._get_seal()):
-            seal = Seal(signature=seal.signature, heads=own.heads | seal.heads)
+            seal = msgspec.structs.replace(seal, heads=own.heads | seal.heads)
         is_valid = verify_seal(self._keyring.public_key, update.position, records, seal)
         return seal if is_valid else None
 

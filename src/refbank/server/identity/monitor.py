@@ -50,7 +50,9 @@ class IdentityMonitor:
         return self._identity
 
     def format_header(self) -> str:
-        return encode_identity(self.get_identity())
+        identity = self.get_identity()
+        signatures = self._catalog.list_lineage_signatures(identity) if identity.ancestors else ()
+        return encode_identity(identity, signatures)
 
     def create_report(self) -> IdentityReport:
         return IdentityReport(

@@ -47,11 +47,11 @@ def print_site(site, runs, records, versions):
     rows = np.concatenate([run["rows"] for run in runs])
     changed_bytes = sum(v["changed_bytes"] for v in versions if start < v["published_at"] < end)
     received, sent = np.sum([run["network_bytes"] for run in runs], axis=0) / 1e6
+    lost_count = np.isnan(rows[:, DISTANCE]).sum()
+    print(f"  {site}: ms {format_percentiles(rows[:, LATENCY], 1000)}; lost {lost_count}")
     print(
-        f"  {site}: ms {format_percentiles(rows[:, LATENCY], 1000)}; lost {np.isnan(rows[:, DISTANCE]).sum()}"
-    )
-    print(
-        f"    changes {changed_bytes / 1e6:.0f} MB; stations received {received:.0f} MB, sent {sent:.0f} MB"
+        f"    changes {changed_bytes / 1e6:.0f} MB; "
+        f"stations received {received:.0f} MB, sent {sent:.0f} MB"
     )
     samples = [s for s in records["node"] if s["site"] == site and start <= s["at"] <= end]
     if samples:
@@ -59,7 +59,8 @@ def print_site(site, runs, records, versions):
         cpu_seconds = samples[-1]["cpu_seconds"] - samples[0]["cpu_seconds"]
         round_trips = [s["round_trip_seconds"] for s in samples if s["round_trip_seconds"]]
         print(
-            f"    its node, for {samples[-1]['at'] - start:.0f} s: received {node_bytes / 1e6:.0f} MB, "
+            f"    its node, for {samples[-1]['at'] - start:.0f} s: "
+            f"received {node_bytes / 1e6:.0f} MB, "
             f"{1000 * cpu_seconds / len(rows):.1f} ms of CPU a part, round trip ms "
             f"{format_percentiles(round_trips, 1000)}"
         )
@@ -101,7 +102,8 @@ def print_runs(profile, scoring, runs, records, cut_off_site):
                 if seconds := list_use_seconds([r for r in runs if r["site"] == site], version):
                     print(
                         f"  {site} v{version['version']}, {version['changed_bytes'] / 1e6:.0f} MB, "
-                        f"{version['new_base_count']} new bases, s to use: {format_percentiles(seconds)}"
+                        f"{version['new_base_count']} new bases, "
+                        f"s to use: {format_percentiles(seconds)}"
                     )
     for site in sorted({run["site"] for run in runs}):
         print_site(site, [run for run in runs if run["site"] == site], records, versions)
@@ -124,7 +126,8 @@ def print_report(options):
         ].append(record["seconds"])
     for (site, scoring, kind, is_inspected), seconds in sorted(starts.items()):
         print(
-            f"{site}, {scoring}, {len(seconds)} x {kind}, inspected={is_inspected}, s: {format_percentiles(seconds)}"
+            f"{site}, {scoring}, {len(seconds)} x {kind}, inspected={is_inspected}, "
+            f"s: {format_percentiles(seconds)}"
         )
     for (profile, scoring), selected in sorted(runs.items()):
         print_runs(profile, scoring, selected, records, options.cut_off_site)

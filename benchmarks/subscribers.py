@@ -155,8 +155,9 @@ def measure_load(options, client, config, followers, is_replica, read_socket_byt
         reported_count = sum(len(client.list_station_reports(name)) for name in names)
     rates = ", ".join(f"{name} {(after[name] - before[name]) / seconds:.3f}" for name in before)
     print(
-        f"{len(followers)} {'replicas' if is_replica else 'subscribers'} for {seconds:.0f} s; the voters a "
-        f"second: {rates}; all followed within {max(lags):.1f} s; {reported_count} reports",
+        f"{len(followers)} {'replicas' if is_replica else 'subscribers'} for {seconds:.0f} s; "
+        f"the voters a second: {rates}; "
+        f"all followed within {max(lags):.1f} s; {reported_count} reports",
         flush=True,
     )
 

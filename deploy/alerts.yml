@@ -125,12 +125,19 @@ groups:
         annotations:
           summary: "The etcd link {{ $labels.subject }} is broken; one failure may cost the quorum"
 
+      - alert: RefbankStationLagsRetraction
+        expr: max by (subject) (refbank_problem{kind="station_lags_retraction"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }} still scores on retracted rows, so it may pass defects"
+
       # The excluded kinds have alerts of their own.
       - alert: RefbankProblem
         expr: >-
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
-          kind!~"disk_not_writable|peer_link_broken|uploads_held"})
+          kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction"})
         for: 5m
         labels: {severity: warning}
         annotations:

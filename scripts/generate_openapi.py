@@ -153,6 +153,11 @@ OPERATIONS = {
         ReceivedReport,
         StationReport,
     ),
+    "relay_station_report": Operation(
+        "Like send_station_report, but a scoring-only node answers at once and passes it on later.",
+        ReceivedReport,
+        StationReport,
+    ),
     "list_station_reports": Operation("List the stations' current reports.", list[ReceivedReport]),
     "list_manifests": Operation(
         "List the newest manifests, newest first.", list[Manifest], query=versions.ListQuery

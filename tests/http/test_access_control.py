@@ -24,6 +24,7 @@ STATION_CHANGES = {
         "scores",
         "contributions/{contribution_id}/retraction",
         "station-reports/{station_id}",
+        "replica/reports/{station_id}",
     )
 }
 

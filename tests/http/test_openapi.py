@@ -119,6 +119,7 @@ def test_every_operation_answers_as_described(
     call("list_station_changes", **door, station_id="s1", after_version=1)
     call("export_retracted_vectors", **contribution, offset=10)
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
+    call("relay_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)
     call("get_status")
     for operation_id in ("restore_orphans", "discard_orphans"):

@@ -120,9 +120,12 @@ tests:
       - {series: 'refbank_problem{kind="quorum_without_redundancy", subject="voters"}', values: _x8 1x2}
       - {series: 'refbank_problem{kind="node_down", subject="c"}', values: 1x10}
       - {series: 'refbank_problem{kind="uploads_held", subject="door"}', values: 1x10}
+      - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s1"}', values: 1x10}
+      - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s2"}', values: _x9 1x1}
     promql_expr_test:
       - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="RefbankEtcdLinkBroken", subject="a->b"}', value: 1}
+          - {labels: '{alertname="RefbankStationLagsRetraction", subject="door/s1"}', value: 1}
           - {labels: '{alertname="RefbankProblem", subject="b"}', value: 1}

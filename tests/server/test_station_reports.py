@@ -41,3 +41,24 @@ def test_the_table_is_bounded_and_reports_expire(monkeypatch):
     table.add_report("s3", report, 1.0 + EXPIRY_SECONDS)
     assert [item.station_id for item in table.list_reports(1.0 + EXPIRY_SECONDS)] == ["s1", "s3"]
     assert table.list_reports(3 * EXPIRY_SECONDS) == []
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"scoring": "local", "loaded_version": 4}, ["station_lags_retraction"]),
+        ({"scoring": "local", "loaded_version": 5}, []),
+        ({"scoring": "local", "loaded_version": 4, "is_closed": True}, []),
+        ({"scoring": "cluster", "loaded_version": 4}, []),
+        ({"scoring": "local"}, []),
+    ],
+)
+def test_a_station_that_is_cut_off_lags_a_later_retraction(fields, expected):
+    table, now = ReportTable(), 10 * EXPIRY_SECONDS
+    table.add_report("s1", StationReport(session_id="a", **fields), 0.0)
+    kinds = [
+        problem.kind
+        for received in table.list_reports(now)
+        for problem in station_reports.find_station_problems("door", received, 5, now)
+    ]
+    assert kinds == expected

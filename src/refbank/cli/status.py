@@ -31,7 +31,7 @@ def print_status(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Show problems, the nodes, and each part type's version, backlog, replicas and load."""
+    """Show problems, the nodes, each part type's version, backlog and load, and the stations."""
     with open_client(config) as client:
         status = client.get_status(timeout_seconds=timeout_seconds)
         identity = client.get_cluster_identity()
@@ -83,3 +83,16 @@ def print_status(
         },
         status.part_types,
     )
+    if stations := [(p.part_type.name, s) for p in status.part_types for s in p.stations]:
+        print()
+        print_records(
+            {
+                "Station": lambda item: item[1].station_id,
+                "Part type": lambda item: item[0],
+                "Scoring": lambda item: item[1].scoring,
+                "Loaded version": lambda item: item[1].loaded_version,
+                "Reported": lambda item: format_time(item[1].reported_at),
+                "Reason": lambda item: item[1].scoring_reason,
+            },
+            stations,
+        )

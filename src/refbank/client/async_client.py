@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -36,6 +37,7 @@ class AsyncClient(
     ) -> None:
         """`site` names this client's plant, whose replicas it prefers."""
         super().__init__(Connection(endpoints, token, ca_certificate), site)
+        self._version_sources = WeakValueDictionary()
 
     @classmethod
     def from_config(cls, path: Path | str) -> Self:
@@ -43,7 +45,9 @@ class AsyncClient(
 
     def create_version_source(self, part_type: str, blobs: BlobStore) -> VersionSource:
         """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop."""
-        return ClusterVersionSource(self._connection, part_type, blobs, self._site)
+        source = ClusterVersionSource(self._connection, part_type, blobs, self._site)
+        self._version_sources[part_type] = source
+        return source
 
     async def __aenter__(self) -> Self:
         return self

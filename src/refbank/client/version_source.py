@@ -58,7 +58,7 @@ class ClusterVersionSource:
         self._part_type, self._path = part_type, format_path(part_type, "replica")
         self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
         self._head: HeadResponse | None = None
-        self._head_url: str | None = None  # the node that sent it
+        self.head_url: str | None = None  # the node that sent it
         self._penalty_ends: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}  # for the nodes of this site
         self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
@@ -181,7 +181,7 @@ class ClusterVersionSource:
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         # The jitter spreads subscribers that one publication has synchronized.
         poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
-        self._head_url, head = await self._poll_head(
+        self.head_url, head = await self._poll_head(
             known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
         )
         self._head = head
@@ -225,7 +225,7 @@ class ClusterVersionSource:
                 reason = str(error)
             except NotFoundError as error:
                 reason = str(error)
-                if url == self._head_url:  # The head has moved on; other nodes would agree.
+                if url == self.head_url:  # The head has moved on; other nodes would agree.
                     break
             except UnavailableError as error:
                 self._penalize_node(url, _FAILURE_PENALTY_SECONDS)

@@ -144,6 +144,17 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     can_write: bool = True  # False while writes to its data disk fail or stall
 
 
+class OpenStation(msgspec.Struct, frozen=True, kw_only=True):
+    """What a station last reported about its scoring."""
+
+    station_id: str
+    scoring: Literal["local", "cluster"] | None  # None if it did not say
+    scoring_reason: str | None
+    loaded_version: int | None  # of its replica
+    reported_at: float
+    lags_retraction: bool  # it scores on a replica that still has retracted rows
+
+
 class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     part_type: PartType
     version: int  # 0 before the first version
@@ -157,6 +168,7 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     latency_p99_seconds: float | None  # recent, at the slowest replica
     held_count: int | None = None  # uploads that await a review; None without a quorum
     oldest_held_at: float | None = None
+    stations: tuple[OpenStation, ...] = ()
 
 
 class Problem(msgspec.Struct, frozen=True):

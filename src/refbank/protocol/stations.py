@@ -27,6 +27,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
     scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None
     loaded_version: _Version | None = None  # of its replica
+    is_closed: bool = False  # this is the session's last report
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

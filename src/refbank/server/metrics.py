@@ -12,7 +12,7 @@ from prometheus_client import Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from refbank.protocol.messages import ClusterStatus, StationStatus
+from refbank.protocol.messages import ClusterStatus, OpenStation, StationStatus
 from refbank.server.problems import count_tolerated_failures, list_storage_groups
 
 # 0.1 s, the latency target, is a bucket boundary.
@@ -112,10 +112,32 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
     )
 
 
+def _collect_open_stations(stations: Mapping[str, Sequence[OpenStation]]) -> Iterator[Metric]:
+    """Of two sessions with one station ID, the one with the older replica counts."""
+    unique = {
+        (name, station.station_id): station
+        for name, items in stations.items()
+        for station in sorted(items, key=lambda station: -(station.loaded_version or 0))
+    }
+    yield _create_gauge(
+        "refbank_station_loaded_version",
+        "The version of the station's replica.",
+        ["part_type", "station"],
+        [(labels, station.loaded_version) for labels, station in unique.items()],
+    )
+    yield _create_gauge(
+        "refbank_station_scores_locally",
+        "1 if the station scores on its replica, 0 if on the nodes.",
+        ["part_type", "station"],
+        [(labels, s.scoring and s.scoring == "local") for labels, s in unique.items()],
+    )
+
+
 @dataclass(frozen=True, kw_only=True)
 class NodeMetrics(Collector):
     status: ClusterStatus | None
     stations: Mapping[str, Sequence[StationStatus]]  # by part type
+    open_stations: Mapping[str, Sequence[OpenStation]]  # likewise
     bank_shares: Mapping[str, Mapping[str, float]]  # by part type and station ID
     certificate_expiry_times: Mapping[str, float]
     can_write: bool
@@ -162,6 +184,7 @@ class NodeMetrics(Collector):
                 for station_id, share in shares.items()
             ],
         )
+        yield from _collect_open_stations(self.open_stations)
         if self.status is not None:
             yield from _collect_cluster(self.status)
 

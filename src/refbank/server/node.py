@@ -22,6 +22,7 @@ from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.distribution.heads import HeadFeed
+from refbank.server.distribution.report_batches import ReportBatches
 from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.store import confine_store
@@ -104,8 +105,9 @@ class Node:
         )
         self.head_feed = HeadFeed(self.coordinator)
         self.blob_sender = BlobSender(lambda: executor.get_utilization() > 0.001)
-        self.station_reports = StationReports(self.coordinator)
-        self.reporter = Reporter(self.coordinator, self.scoring)
+        self.station_reports = StationReports(self.coordinator, self.archives)
+        self.report_batches = ReportBatches(self.peers, self.station_reports)
+        self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.station_reports.list_problems)
         if self.rejoin is not None:
@@ -198,6 +200,7 @@ class Node:
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
+            run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),

@@ -12,7 +12,14 @@ import msgspec
 import psutil
 
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, PartTypeStatus, Problem
+from refbank.protocol.messages import (
+    ClusterStatus,
+    Member,
+    NodeStatus,
+    OpenStation,
+    PartTypeStatus,
+    Problem,
+)
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
@@ -21,6 +28,7 @@ from refbank.server.ledger.tail import Tail
 from refbank.server.problems import list_problems
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
+from refbank.server.station_reports import StationReports
 from refbank.storage.metadata import Record
 
 _REPORT_TIMEOUT_SECONDS = 2.0
@@ -35,6 +43,7 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     cpu_seconds: float = 0.0
     resident_bytes: int = 0
     problems: tuple[Problem, ...] = ()
+    stations: dict[str, list[OpenStation]] = {}  # by part type
 
 
 def measure_processes() -> tuple[float, int]:
@@ -74,7 +83,10 @@ class _DemandFilter:
 
 
 class Reporter:
-    def __init__(self, coordinator: Coordinator, scoring: ScoringService) -> None:
+    def __init__(
+        self, coordinator: Coordinator, scoring: ScoringService, station_reports: StationReports
+    ) -> None:
+        self._station_reports = station_reports
         self._coordinator, self._scoring = coordinator, scoring
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
@@ -85,7 +97,9 @@ class Reporter:
         """Add this node's findings to every status. `list_own_problems` must not block."""
         self._problem_sources.append(list_own_problems)
 
-    async def create_report(self, *, with_processes: bool) -> NodeReport:
+    async def create_report(
+        self, *, with_processes: bool, with_stations: bool = False
+    ) -> NodeReport:
         loads = self._scoring.statistics.summarize_loads()
         if not with_processes:
             return NodeReport(loads=loads)
@@ -95,9 +109,12 @@ class Reporter:
             cpu_seconds=cpu_seconds,
             resident_bytes=resident_bytes,
             problems=tuple(problem for source in self._problem_sources for problem in source()),
+            stations=self._station_reports.list_open_stations() if with_stations else {},
         )
 
-    async def _gather_reports(self, *, with_processes: bool) -> dict[Member, NodeReport]:
+    async def _gather_reports(
+        self, *, with_processes: bool, with_stations: bool = False
+    ) -> dict[Member, NodeReport]:
         async def request_report(member: Member) -> NodeReport:
             state = self._peers.get_state(member)
             if state is not None and (with_processes or state.loaded):
@@ -106,7 +123,7 @@ class Reporter:
                         member,
                         "GET",
                         "/internal/report",
-                        query={"processes": int(with_processes)},
+                        query={"processes": int(with_processes), "stations": int(with_stations)},
                         timeout_seconds=_REPORT_TIMEOUT_SECONDS,
                     )
                     return msgspec.json.decode(body, type=NodeReport)
@@ -127,9 +144,10 @@ class Reporter:
         self._catalog.apply_snapshot(result.records)
         return result.records
 
-    async def create_status(self) -> ClusterStatus:
+    async def create_status(self, *, with_stations: bool = True) -> ClusterStatus:
         reports, records = await asyncio.gather(
-            self._gather_reports(with_processes=True), self._read_unpublished()
+            self._gather_reports(with_processes=True, with_stations=with_stations),
+            self._read_unpublished(),
         )
         nodes = []
         for member, report in reports.items():
@@ -166,6 +184,11 @@ class Reporter:
                     latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),
                     held_count=None if records is None else len(held),
                     oldest_held_at=held[0].review.held_at if held else None,
+                    stations=tuple(
+                        station
+                        for member in self._catalog.list_group(part_type.group)
+                        for station in reports.get(member, NodeReport()).stations.get(name, ())
+                    ),
                 )
             )
         status = ClusterStatus(

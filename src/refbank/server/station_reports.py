@@ -13,16 +13,24 @@ from dataclasses import dataclass, field
 import msgspec
 
 from refbank.errors import OverloadedError
-from refbank.protocol.messages import Member, Problem
+from refbank.protocol.messages import Member, OpenStation, Problem
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport, StationReport
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
+from refbank.server.ledger.archives import Archives
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
+# A station that is cut off cannot report, but goes on scoring on its replica.
+REPLICA_EXPIRY_SECONDS = 86400.0
 MAX_STATION_COUNT = 50_000  # of one part type
 _MAX_SESSION_COUNT = 8  # of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
+
+
+def _get_expiry_seconds(report: StationReport) -> float:
+    has_replica = report.scoring == "local" and not report.is_closed
+    return REPLICA_EXPIRY_SECONDS if has_replica else EXPIRY_SECONDS
 
 
 @dataclass
@@ -45,7 +53,8 @@ class _Station:
                 has_concurrent_session=is_concurrent,
             )
             for received_at, report in (reports if is_concurrent else reports[-1:])
-            if now - received_at < EXPIRY_SECONDS
+            if now - received_at
+            < (EXPIRY_SECONDS if is_concurrent else _get_expiry_seconds(report))
         ]
 
 
@@ -82,8 +91,27 @@ class ReportTable:
         ]
 
 
-def find_station_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
+def lags_retraction(report: StationReport, retracted_version: int) -> bool:
+    """`retracted_version` is the newest version that retracts a contribution, or 0."""
+    has_replica = report.scoring == "local" and not report.is_closed
+    return has_replica and 0 < (report.loaded_version or 0) < retracted_version
+
+
+def find_station_problems(
+    part_type: str, received: ReceivedReport, retracted_version: int, now: float
+) -> Iterator[Problem]:
     subject = f"{part_type}/{received.station_id}"
+    if lags_retraction(received.report, retracted_version):
+        yield Problem(
+            kind="station_lags_retraction",
+            subject=subject,
+            message=f"Station {received.station_id} scored on version "
+            f"{received.report.loaded_version} of {part_type} when it last reported, "
+            f"{now - received.received_at:.0f} s ago. Version {retracted_version} retracts rows, "
+            "so it may pass defects. Check its network, and replica_error of its get_state().",
+        )
+    if now - received.received_at >= EXPIRY_SECONDS:
+        return
     if received.report.needs_recalibration:
         yield Problem(
             kind="station_needs_recalibration",
@@ -104,14 +132,15 @@ def find_station_problems(part_type: str, received: ReceivedReport) -> Iterator[
 class StationReports:
     """Routes each report to its part type's collector."""
 
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, archives: Archives) -> None:
+        self._archives = archives
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._tables: dict[str, ReportTable] = {}
 
     def get_table(self, part_type: str) -> ReportTable:
         return self._tables.setdefault(part_type, ReportTable())
 
-    def _get_collector(self, part_type: str) -> Member:
+    def get_collector(self, part_type: str) -> Member:
         group = self._catalog.list_group(self._catalog.part_types[part_type].group)
         live_members = [member for member in group if self._peers.get_state(member)]
         return next(iter(rank_members(live_members, f"reports/{part_type}")), self._peers.member)
@@ -119,22 +148,49 @@ class StationReports:
     async def add_report(
         self, part_type: str, station_id: str, report: StationReport
     ) -> ReceivedReport:
-        if (collector := self._get_collector(part_type)) == self._peers.member:
+        if (collector := self.get_collector(part_type)) == self._peers.member:
             return self.get_table(part_type).add_report(station_id, report, time.time())
         path = f"/internal/part-types/{part_type}/station-reports/{station_id}"
         body = await self._peers.call_peer(collector, "PUT", path, message=report)
         return msgspec.json.decode(body, type=ReceivedReport)
 
     async def list_reports(self, part_type: str) -> list[ReceivedReport]:
-        if (collector := self._get_collector(part_type)) == self._peers.member:
+        if (collector := self.get_collector(part_type)) == self._peers.member:
             return self.get_table(part_type).list_reports(time.time())
         path = f"/internal/part-types/{part_type}/station-reports"
         body = await self._peers.call_peer(collector, "GET", path)
         return msgspec.json.decode(body, type=list[ReceivedReport])
 
-    def list_problems(self) -> Iterator[Problem]:
-        """A former collector's reports are outdated, so only the current one lists problems."""
+    def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:
+        """Yield each report with its part type and that one's newest retracting version.
+
+        A former collector's reports are outdated, so only the current one lists them.
+        """
+        archives = {archive.name: archive for archive in self._archives.list_opened()}
         for name in self._tables.keys() & self._catalog.part_types.keys():
-            if self._get_collector(name) == self._peers.member:
-                for received in self._tables[name].list_reports(time.time()):
-                    yield from find_station_problems(name, received)
+            if self.get_collector(name) == self._peers.member:
+                table = archives[name].store.history.get_table() if name in archives else None
+                version = 0 if table is None else int(table["retracted_version"].max(initial=0))
+                for received in self._tables[name].list_reports(now):
+                    yield name, received, version
+
+    def list_problems(self) -> Iterator[Problem]:
+        now = time.time()
+        for name, received, retracted_version in self._list_collected(now):
+            yield from find_station_problems(name, received, retracted_version, now)
+
+    def list_open_stations(self) -> dict[str, list[OpenStation]]:
+        """Return the stations of the part types that this node collects."""
+        stations: dict[str, list[OpenStation]] = {}
+        for name, received, retracted_version in self._list_collected(time.time()):
+            if not (report := received.report).is_closed:
+                station = OpenStation(
+                    station_id=received.station_id,
+                    scoring=report.scoring,
+                    scoring_reason=report.scoring_reason,
+                    loaded_version=report.loaded_version,
+                    reported_at=received.received_at,
+                    lags_retraction=lags_retraction(report, retracted_version),
+                )
+                stations.setdefault(name, []).append(station)
+        return stations

@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
+from weakref import WeakValueDictionary
+
 import numpy as np
 
 from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
+from refbank.client.version_source import ClusterVersionSource
+from refbank.errors import UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionRecord, Receipt
@@ -15,6 +20,8 @@ from refbank.vectors import Vectors
 
 
 class StationCalls(LedgerCalls):
+    _version_sources: WeakValueDictionary[str, ClusterVersionSource]  # by part type
+
     async def list_station_changes(
         self,
         part_type: str,
@@ -58,12 +65,27 @@ class StationCalls(LedgerCalls):
         *,
         timeout_seconds: float = TIMEOUT,
     ) -> ReceivedReport:
+        """A subscriber reports to the node that it follows, which may pass it on seconds later."""
         path = format_path(part_type, "station-reports", validate_name(station_id, "station_id"))
+        if (source := self._version_sources.get(part_type)) and source.head_url:
+            with contextlib.suppress(UnavailableError):
+                return await self._connection.transport.request_json(
+                    source.head_url,
+                    "PUT",
+                    format_path(part_type, "replica", "reports", station_id),
+                    ReceivedReport,
+                    message=report,
+                    timeout_seconds=timeout_seconds / 2,
+                )
+            timeout_seconds /= 2
         return await self._request("PUT", path, ReceivedReport, timeout_seconds, message=report)
 
     async def list_station_reports(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> list[ReceivedReport]:
-        """Return the newest report of each station that was open in the last 10 minutes."""
+        """Return the newest report of each station that was open in the last 10 minutes.
+
+        That of a station which scored on its replica, and did not close, stays for a day.
+        """
         path = format_path(part_type, "station-reports")
         return await self._request("GET", path, list[ReceivedReport], timeout_seconds)

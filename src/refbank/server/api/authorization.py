@@ -11,6 +11,7 @@ from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.routes import PART_TYPE, Endpoint
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
+from refbank.server.distribution.report_batches import BATCH_PATH
 from refbank.server.identity.survey import IDENTITY_PATH
 from refbank.server.keyring import Caller
 from refbank.server.problems import list_problems
@@ -20,14 +21,16 @@ from refbank.server.problems import list_problems
 _FILTERED_PATHS = frozenset(
     {"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, "/", "/dashboard.js", "/dashboard.css"}
 )
-# All that a scoring token may call.
+RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
+# With that report, all that a scoring token may call.
 _SCORING_PATHS = frozenset(
     {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
 )
-# All that a scoring-only node may call with its own credential. Only a heartbeat changes anything.
+# All that a scoring-only node may call with its own credential. None changes stored data.
 SCORER_CALLS = frozenset(
     {
         ("POST", HEARTBEAT_PATH),
+        ("POST", BATCH_PATH),
         *(("GET", path) for path in _SCORING_PATHS),
         ("GET", IDENTITY_PATH),
         ("GET", "/internal/state"),
@@ -62,7 +65,7 @@ def check_audience(caller: Caller, own: Member, path: str) -> None:
 def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) -> None:
     """`part_type` is the one in the request's path."""
     credential = caller.credential
-    if caller.is_scoring_token and endpoint.path not in _SCORING_PATHS:
+    if caller.is_scoring_token and endpoint.path not in {*_SCORING_PATHS, RELAYED_REPORT_PATH}:
         raise AuthenticationError(
             f"the token lacks its last part, so it may not call {endpoint.method} {endpoint.path}"
         )

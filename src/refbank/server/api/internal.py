@@ -76,7 +76,12 @@ class InternalApi:
 
     async def get_report(self, request: web.Request) -> web.Response:
         with_processes = request.query.get("processes") == "1"
-        report = await self._node.reporter.create_report(with_processes=with_processes)
+        with_stations = (
+            request.query.get("stations") == "1" and request[CREDENTIAL_KEY].role == "node"
+        )
+        report = await self._node.reporter.create_report(
+            with_processes=with_processes, with_stations=with_stations
+        )
         return create_json_response(report)
 
     async def read_catalog(self, _: web.Request) -> web.Response:

@@ -90,11 +90,12 @@ class MonitoringApi:
         node = self._node
         # A status calls every node, so only the few voting nodes export one.
         is_voter = node.peers.member in node.catalog.list_voters()
-        status = await node.reporter.create_status() if is_voter else None
+        status = await node.reporter.create_status(with_stations=False) if is_voter else None
         disk = shutil.disk_usage(node.config.data_directory)
         metrics = NodeMetrics(
             status=status,
             stations=await self._list_stored_stations(),
+            open_stations=node.station_reports.list_open_stations(),
             bank_shares=await self._read_bank_shares(),
             certificate_expiry_times=self._certificate_expiry_times,
             can_write=node.disk.can_write,

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -9,9 +11,12 @@ import numpy as np
 from aiohttp import web
 
 from refbank.banks.export import read_vectors
-from refbank.errors import AuthenticationError, NotFoundError
+from refbank.errors import AuthenticationError, NotFoundError, RefbankError
+from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
-from refbank.protocol.stations import StationReport
+from refbank.protocol.messages import Credential
+from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.server.api.authorization import RELAYED_REPORT_PATH
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_array_response,
@@ -21,10 +26,12 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.api.versions import Offset
+from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
 from refbank.server.ledger.station_ledger import read_station_changes
 from refbank.server.node import Node
 
 _MAX_REPORT_BYTES = 4096
+_REPORTS_PER_ITERATION = 16  # of the event loop
 
 
 class ChangeQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,7 +43,10 @@ class OffsetQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def _authorize_station(request: web.Request, station_id: str) -> None:
-    credential = request[CREDENTIAL_KEY]
+    _authorize_credential(request[CREDENTIAL_KEY], station_id)
+
+
+def _authorize_credential(credential: Credential, station_id: str) -> None:
     if credential.role == "station" and credential.subject != station_id:
         raise AuthenticationError(
             f"the credential of station {credential.subject!r} may not act as "
@@ -64,6 +74,15 @@ class StationApi:
             Endpoint(
                 "PUT", report, self.send_station_report, CONTRIBUTORS, "group", _MAX_REPORT_BYTES
             ),
+            Endpoint(
+                "PUT",
+                RELAYED_REPORT_PATH,
+                self.relay_station_report,
+                CONTRIBUTORS,
+                "any",
+                _MAX_REPORT_BYTES,
+            ),
+            Endpoint("POST", BATCH_PATH, self.collect_batch, NODES),
             Endpoint("GET", reports, self.list_station_reports, READERS, "group"),
             Endpoint("PUT", internal + "/{station_id}", self.collect_report, NODES),
             Endpoint("GET", internal, self.list_collected_reports, NODES),
@@ -114,6 +133,42 @@ class StationApi:
         report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
         name = await self._find_part_type_name(request)
         return create_json_response(await self._reports.add_report(name, station_id, report))
+
+    async def relay_station_report(self, request: web.Request) -> web.Response:
+        if self._node.peers.member.group is not None:
+            return await self.send_station_report(request)
+        _authorize_station(request, station_id := _get_station_id(request))
+        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        token = request.headers["Authorization"].partition(" ")[2]
+        item = RelayedReport(await self._find_part_type_name(request), station_id, token, report)
+        return create_json_response(self._node.report_batches.add_report(item))
+
+    def _collect_relayed_report(self, item: RelayedReport) -> ReceivedReport:
+        credential = self._node.keyring.authenticate_caller(item.token, {}, ()).credential
+        self._node.check_revocation(credential)
+        check_part_type_access(credential, item.part_type)
+        _authorize_credential(credential, validate_name(item.station_id, "station_id"))
+        if (
+            credential.role not in CONTRIBUTORS
+            or item.part_type not in self._node.catalog.part_types
+        ):
+            raise AuthenticationError(
+                f"the report on part_type={item.part_type!r} is not permitted"
+            )
+        table = self._reports.get_table(item.part_type)
+        return table.add_report(item.station_id, item.report, time.time())
+
+    async def collect_batch(self, request: web.Request) -> web.Response:
+        """Drop the reports that fail a check, and answer with the stations that share an ID."""
+        concurrent_stations = set()
+        batch = await read_message(request, list[RelayedReport], MAX_BATCH_BYTES)
+        for index, item in enumerate(batch, 1):
+            with contextlib.suppress(RefbankError):
+                if self._collect_relayed_report(item).has_concurrent_session:
+                    concurrent_stations.add((item.part_type, item.station_id))
+            if index % _REPORTS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+        return create_json_response(concurrent_stations)
 
     async def list_station_reports(self, request: web.Request) -> web.Response:
         name = await self._find_part_type_name(request)

@@ -47,6 +47,12 @@ function createTable(headings, rows) {
   return createElement("table", {}, createRow("th", headings), ...bodyRows);
 }
 
+function createDetails(id, summary, content) {
+  const details = createElement("details", { id }, createElement("summary", {}, ...summary), content);
+  details.open = document.getElementById(id)?.open ?? false;
+  return details;
+}
+
 function formatDuration(seconds) {
   if (seconds < 120) return `${Math.max(Math.round(seconds), 0)} s`;
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
@@ -97,15 +103,26 @@ function createStationList(name, stations, now) {
     formatCount(station.contribution_count),
     createLag(station),
   ]);
-  const id = `stations-${name}`;
-  const details = createElement(
-    "details",
-    { id },
-    createElement("summary", {}, `Stations: ${rows.length}, longest lag `, createLag(sorted[0])),
+  return createDetails(
+    `stations-${name}`,
+    [`Stations: ${rows.length}, longest lag `, createLag(sorted[0])],
     createTable(["Station", "Contributions", "Since the last"], rows),
   );
-  details.open = document.getElementById(id)?.open ?? false;
-  return details;
+}
+
+function createOpenStationList(name, stations, now) {
+  const rows = stations.map((station) => [
+    station.station_id,
+    createElement("span", { title: station.scoring_reason ?? "" }, station.scoring ?? ""),
+    createFlagged(station.loaded_version ?? "", station.lags_retraction),
+    `${formatDuration(now - station.reported_at)} ago`,
+  ]);
+  const localCount = stations.filter((station) => station.scoring === "local").length;
+  return createDetails(
+    `open-stations-${name}`,
+    [`Open stations: ${rows.length}, scoring locally: ${localCount}`],
+    createTable(["Station", "Scoring", "Loaded version", "Reported"], rows),
+  );
 }
 
 async function fetchHistory(name, version) {
@@ -164,6 +181,7 @@ async function createPartTypeCard(status, now) {
       card.append(createFlagged(`The history is unavailable: ${error.message}`, true));
     }
   }
+  if (status.stations?.length) card.append(createOpenStationList(name, status.stations, now));
   return card;
 }
 

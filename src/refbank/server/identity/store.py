@@ -5,6 +5,8 @@ from __future__ import annotations
 import dataclasses
 from collections.abc import Mapping, Sequence
 
+from prometheus_client import Counter
+
 from refbank.errors import ForeignClusterError
 from refbank.protocol.identity import ClusterIdentity, encode_identity, format_cluster_id
 from refbank.server.cluster.keys import CATALOG, CATALOG_CHANGED, CLUSTER_ID, IDENTITY, MEMBERS
@@ -26,6 +28,9 @@ def check_store_records(
             f"{store_name} belongs to {format_cluster_id(cluster_id)}, but this node belongs to "
             f"cluster_id={identity.cluster_id}; nothing in it was changed"
         )
+
+
+_OPERATIONS = Counter("refbank_metadata_operations", "Reads and writes of the metadata store.")
 
 
 class ClusterStore:
@@ -64,6 +69,7 @@ class ClusterStore:
         deletes: Sequence[str] = (),
         reads: Sequence[str] = (),
     ) -> TransactionResult:
+        _OPERATIONS.inc()
         is_write = bool(puts or deletes)
         if is_write:
             conditions = {**(conditions or {}), CLUSTER_ID: self._cluster_id}
@@ -77,6 +83,7 @@ class ClusterStore:
             await self._label_store()
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
+        _OPERATIONS.inc()
         result = await self._store.read_cached([*keys, CLUSTER_ID])
         await self._check_owner(result)
         return self._hide_cluster_id(result, keys)

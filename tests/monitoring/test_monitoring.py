@@ -18,6 +18,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from refbank.deployment import certificates
+from refbank.protocol.stations import StationReport
 from refbank.testing import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]
@@ -144,6 +145,8 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
             for s in client.list_stations("door")
         },
     }
+    report = StationReport(session_id="a", scoring="local", loaded_version=2)
+    client.send_station_report("door", "s1", report)
     samples = wait_until_exported(cluster.endpoints[0], token, expected)
     for endpoint in cluster.endpoints[1:]:
         samples |= scrape_samples(endpoint, token)

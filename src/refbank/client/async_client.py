@@ -15,7 +15,6 @@ from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
-from refbank.client.version_source import ClusterVersionSource
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
 from refbank.scoring.local.source import VersionSource
@@ -45,6 +44,9 @@ class AsyncClient(
 
     def create_version_source(self, part_type: str, blobs: BlobStore) -> VersionSource:
         """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop."""
+        # This import loads Numba, which the daily commands do without.
+        from refbank.client.version_source import ClusterVersionSource
+
         source = ClusterVersionSource(self._connection, part_type, blobs, self._site)
         self._version_sources[part_type] = source
         return source

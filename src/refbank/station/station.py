@@ -238,6 +238,8 @@ class Station:
     def close(self) -> None:
         """Wait for a running sync, then release the state directory. The client stays open."""
         self._is_closed = True
+        if self._paths.replica is not None:  # Otherwise the cluster takes it to be cut off.
+            self._reports.request_report()
         with self._sync_lock:
             self._resources.close()
 
@@ -373,6 +375,7 @@ class Station:
             scoring=choice.paths[0],
             scoring_reason=choice.reason[:MAX_REASON_LENGTH],
             loaded_version=self._paths.get_status().version or None,
+            is_closed=self._is_closed,
         )
         return client.send_station_report(
             self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+from typing import TYPE_CHECKING
 from weakref import WeakValueDictionary
 
 import numpy as np
 
 from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
-from refbank.client.version_source import ClusterVersionSource
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
@@ -17,6 +17,9 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.vectors import Vectors
+
+if TYPE_CHECKING:
+    from refbank.client.version_source import ClusterVersionSource
 
 
 class StationCalls(LedgerCalls):

@@ -225,7 +225,7 @@ def test_credential_lifecycle(admin_cli, empty_part_type, create_rows):
     result = admin_cli.read_json("credential", "create", "p01-s07")
     path, credential_id = Path(result["client_config"]), result["credential"]["credential_id"]
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
-    assert "rb1~" in path.read_text() and "rb1~" not in str(result)
+    assert "rb2~" in path.read_text() and "rb2~" not in str(result)
     assert "exists" in admin_cli.read_error("credential", "create", "p01-s07")
 
     path = path.parent.rename("moved") / path.name

@@ -132,7 +132,7 @@ def test_bank_that_is_not_full_holds_every_distinct_vector(create_bank):
 
 
 def test_hash_collisions_lose_no_vector(create_bank, monkeypatch):
-    monkeypatch.setattr(repair, "_hash_vectors", lambda rows: rows[:, 0] % 2)
+    monkeypatch.setattr(repair, "hash_vectors", lambda rows: rows[:, 0] % 2)
     bank = create_bank(9)
     bank.merge([0, 2, 4, 4, 1, 7])
     assert bank.member_ids.tolist() == [0, 1, 2, 4, 5]

@@ -44,12 +44,13 @@ def restart_nodes(cluster, reader, indices):
 
 
 @contextlib.contextmanager
-def run_station(client, rows):
+def run_station(client, create_rows):
     """Contribute and score until the block ends. Any error fails the test."""
     stopped = threading.Event()
 
     def contribute_and_score():
         for sequence in itertools.count(2):
+            rows = create_rows(5, sequence)
             receipt = client.submit_contribution(
                 "door", rows, station_id="s1", sequence=sequence, **TIMEOUT
             )
@@ -91,7 +92,7 @@ async def test_rotation_keeps_stations_running_and_ends_the_old_secret(tmp_path,
     old_secret = share_secret(cluster)
     with cluster:
         admin = cluster.create_client()
-        admin.create_part_type("door", 16, 1000)
+        admin.create_part_type("door", 16, 10_000)
         admin.configure_part_type("door", PartTypeSettings(sites=("plant",)))
         station, reader, alice, revoked = (
             admin.create_credential(*arguments)
@@ -107,7 +108,7 @@ async def test_rotation_keeps_stations_running_and_ends_the_old_secret(tmp_path,
             admin.submit_contribution("door", rows, station_id="s1", sequence=1)
         )
         monitor = cluster.create_client(reader.token)
-        with run_station(cluster.create_client(station.token, site="plant"), rows):
+        with run_station(cluster.create_client(station.token, site="plant"), create_rows):
             if previous_release:
                 environment.clear()
                 restart_nodes(cluster, monitor, [3, 0, 1, 4, 2])

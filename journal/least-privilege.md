@@ -34,6 +34,9 @@ scoring-only node receives or sends something showed five more ways to the same 
   tokens therefore end with it.
 - The first transport added the node's second header to every request. On a forwarded request, the
   receiver would then have preferred the node's rights to the caller's.
+- Signed heads seemed to settle what a plant's node can do to a replica. But an unsigned 401 or 404
+  from it made the station delete the replica, and so would a node of 0.2.0 that cannot read the new
+  token. A refusal now needs a majority of the endpoints.
 
 ## Cost
 

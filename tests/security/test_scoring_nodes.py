@@ -26,6 +26,7 @@ from refbank.protocol.signatures import SigningKey
 from refbank.protocol.transport import Transport
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.authorization import SCORER_CALLS
+from refbank.server.api.error_responses import create_error_response
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat, NodeState
 from refbank.server.config import read_node_config
@@ -239,6 +240,35 @@ async def test_station_detects_a_forged_head(
         source = client.create_version_source("published", BlobStore(tmp_path))
         with pytest.raises(errors.UnavailableError, match="signed"):
             await source.wait_for_head(None, 0)
+
+
+@pytest.mark.parametrize("error_type", [errors.AuthenticationError, errors.NotFoundError])
+async def test_one_nodes_refusal_does_not_end_a_replica(
+    shared_cluster, admin_client, published_bank, tmp_path, error_type
+):
+    header = encode_identity(admin_client.fetch_cluster_identity())
+
+    async def refuse_request(_):
+        response = create_error_response(error_type("refused"))
+        response.headers[CLUSTER_HEADER] = header
+        return response
+
+    async def request_head(urls):
+        async with AsyncClient(urls, shared_cluster.admin_token) as client:
+            return await client.create_version_source(
+                "published", BlobStore(tmp_path)
+            ).wait_for_head(None, 0)
+
+    application = web.Application()
+    application.router.add_get("/{path:.*}", refuse_request)
+    async with test_utils.TestServer(application) as server:
+        async with test_utils.TestServer(web.Application()) as stopped_server:
+            refusing_url, stopped_url = str(server.make_url("")), str(stopped_server.make_url(""))
+        assert (await request_head([refusing_url, shared_cluster.endpoints[0]])).version == 1
+        with pytest.raises(errors.UnavailableError):
+            await request_head([refusing_url, stopped_url])
+        with pytest.raises(error_type):
+            await request_head([refusing_url])
 
 
 async def test_client_follows_no_unsigned_restore(shared_cluster, admin_client):

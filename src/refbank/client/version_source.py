@@ -128,10 +128,12 @@ class ClusterVersionSource:
         """Return the first recently confirmed answer, or else the newest one.
 
         Each node is asked once those before it have failed or are late, so that an outage costs
-        one timeout and not one for each node.
+        one timeout and not one for each node. A refusal makes a station discard its replica, so it
+        counts only from a majority of the endpoints: a plant's node may be outdated or untrusted.
         """
         answers: list[tuple[str, HeadResponse]] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
+        refusals: dict[str, RefbankError] = {}
         tasks: dict[asyncio.Task[HeadResponse], str] = {}
         try:
             while urls or tasks:
@@ -145,12 +147,15 @@ class ClusterVersionSource:
                     url = tasks.pop(task)
                     try:
                         answers.append((url, task.result()))
+                    except (AuthenticationError, NotFoundError) as error:
+                        refusals[url] = error
+                        errors.append(UnavailableError(f"{url} refused the request: {error}"))
                     except RefbankError as error:
                         errors.append(error)
                 if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
                     break
-                if isinstance(errors[-1], AuthenticationError | NotFoundError):
-                    raise errors[-1]
+                if 2 * len(refusals.keys() & self._endpoints) > len(set(self._endpoints)):
+                    raise next(iter(refusals.values()))
         finally:
             for task in tasks:
                 task.cancel()
@@ -166,6 +171,9 @@ class ClusterVersionSource:
             return await self._find_current_head([url, *other_urls])
         try:
             head = await self._request_head(url, known_version, wait_seconds)
+        except (AuthenticationError, NotFoundError):
+            self._penalize_node(url, _MAX_POLL_SECONDS)
+            return await self._find_current_head([*other_urls, url])
         except UnavailableError:
             if not other_urls:
                 raise

@@ -1,0 +1,21 @@
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import read_claims
+
+
+def test_rights_reach_the_token_and_the_list(admin_cli, published_bank, tmp_path):
+    options = ("--part-type", "published", "--part-type", "pubilshed", "--may-replicate")
+    result = admin_cli.run_command("credential", "create", "s1", *options)
+    assert result.exit_code == 0 and "'pubilshed' does not exist" in result.error_output
+    credential = read_claims(read_config_file(tmp_path / "s1/client.toml", ClientConfig).token)
+    assert (credential.part_types, credential.may_replicate) == (("pubilshed", "published"), True)
+    assert "pubilshed,published" in admin_cli.read_text("credential", "list")
+
+
+def test_administrator_gets_no_scoring_only_endpoint(admin_cli, shared_cluster, tmp_path):
+    for role, expected in (
+        ("station", shared_cluster.endpoints),
+        ("admin", shared_cluster.endpoints[:3]),
+    ):
+        admin_cli.read_text("credential", "create", role, "--role", role, "--site", "main")
+        config = read_config_file(tmp_path / role / "client.toml", ClientConfig)
+        assert list(config.endpoints) == expected

@@ -13,10 +13,9 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
-import uvloop
 
 from refbank.client.async_client import AsyncClient
-from refbank.concurrency import log_loop_error
+from refbank.concurrency import create_event_loop, log_loop_error
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
@@ -71,7 +70,7 @@ class Client:
         self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
         self._token, self._process_id = token.strip(), os.getpid()
         self._lock = threading.Lock()
-        self._loop = uvloop.new_event_loop()
+        self._loop = create_event_loop()
         self._thread = threading.Thread(
             target=_run_event_loop,
             args=(self._loop, self._async_client),

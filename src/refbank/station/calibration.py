@@ -17,7 +17,7 @@ from blake3 import blake3
 from numpy.typing import ArrayLike
 
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.files import AtomicFile
+from refbank.files import AtomicFile, delete_unused_file
 from refbank.protocol.call_options import Priority
 from refbank.station.part_shapes import check_grid_width, convert_to_part
 from refbank.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
@@ -274,7 +274,7 @@ class Calibrator:
     def _delete_unused_files(self) -> None:
         for path in self._directory.glob("*.parts"):
             if self._parts is None or path.name != self._parts.file.name:
-                path.unlink()
+                delete_unused_file(path)
 
     def _calibrate_on(
         self, parts: _HeldOutParts, bank: RemoteBank, previous: Calibration | None

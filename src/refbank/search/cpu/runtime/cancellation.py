@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import sys
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
@@ -51,9 +53,14 @@ class Cancellation:
 @intrinsic
 def sleep_microseconds(typing_context: Any, duration: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return emit_call(builder, "usleep", INT32, *values)
+        if sys.platform == "win32":  # It sleeps in whole milliseconds.
+            milliseconds = builder.udiv(builder.add(values[0], INT32(999)), INT32(1000))
+            emit_call(builder, "Sleep", ir.VoidType(), milliseconds)
+        else:
+            emit_call(builder, "usleep", INT32, *values)
+        return context.get_dummy_value()
 
-    return types.int32(types.int32), generate_code
+    return types.void(types.int32), generate_code
 
 
 @compile_inline

@@ -1,0 +1,94 @@
+"""Stations, clients and their commands need none of the modules and calls that Windows lacks."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from refbank import files
+from refbank.cli.main import COMMANDS, POSIX_COMMANDS, main
+from refbank.errors import ConflictError
+from refbank.testing import LocalCluster
+
+CHECK_SCRIPT = Path(__file__).parents[1] / "scripts" / "check_station.py"
+SITE_CUSTOMIZATION = """
+import os, sys
+sys.modules.update(dict.fromkeys(["fcntl", "uvloop"]))
+del os.pread, os.pwrite, os.sched_getaffinity
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), 1, tls=True) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def run_python(cluster, tmp_path, monkeypatch):
+    """Runs Python without those modules, in its child processes too."""
+    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+
+    def run_python(*arguments):
+        result = subprocess.run([sys.executable, *arguments], capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    assert run_python("-c", "import sys; print(sys.modules['fcntl'])") == "None\n"
+    return run_python
+
+
+def test_station_scores_on_both_paths(cluster, run_python):
+    assert run_python(CHECK_SCRIPT, cluster.client_config_path).count("PASS") == 6
+
+
+def test_client_commands_load_and_call_the_cluster(cluster, run_python, tmp_path):
+    names = [name for name in COMMANDS if name not in POSIX_COMMANDS]
+    script = "import sys; from refbank.cli import main; [*map(main.create_application, sys.argv)]"
+    run_python("-c", script, *names)
+    options = "--config", cluster.client_config_path, "--json"
+    assert "entries" in json.loads(run_python("-m", "refbank", "backup", tmp_path / "b", *options))
+
+
+@pytest.mark.parametrize("name", POSIX_COMMANDS)
+def test_posix_command_on_windows_names_the_platform_that_it_needs(name, monkeypatch, capsys):
+    monkeypatch.setattr(sys, "platform", "win32")
+    with pytest.raises(SystemExit, match="1"):
+        main([name])
+    assert f"`refbank {name}` does not run on Windows; run it on Linux" in capsys.readouterr().err
+
+
+def test_lock_without_fcntl_excludes_a_second_holder_until_its_release(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "fcntl", None)
+    for _ in range(2):
+        with files.lock_directory(tmp_path, "Station"):
+            for _ in range(2):  # A refusal must not release the lock.
+                with (
+                    pytest.raises(ConflictError, match="another Station"),
+                    files.lock_directory(tmp_path, "Station"),
+                ):
+                    pass
+
+
+@pytest.mark.parametrize("refusal_count", [2, 100])
+def test_rename_on_windows_waits_a_bounded_time_for_a_reader(tmp_path, monkeypatch, refusal_count):
+    path, replace_path, refusals = tmp_path / "floor", Path.replace, iter(range(refusal_count))
+    path.write_bytes(b"old")
+
+    def replace_unless_open(source, target):
+        if next(refusals, None) is not None:
+            raise PermissionError("the file is open")
+        replace_path(source, target)
+
+    monkeypatch.setattr(files, "_IS_WINDOWS", True)
+    monkeypatch.setattr(Path, "replace", replace_unless_open)
+    if refusal_count == 2:
+        files.write_file_atomically(path, b"new")
+    else:
+        with pytest.raises(PermissionError):
+            files.write_file_atomically(path, b"new")
+    assert path.read_bytes() == (b"new" if refusal_count == 2 else b"old")
+    assert list(tmp_path.iterdir()) == [path]

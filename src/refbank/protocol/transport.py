@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
@@ -82,7 +83,7 @@ def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     result = socket.socket(*address[:3])
     result.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for name, value in _KEEPALIVE_OPTIONS.items():
-        if hasattr(socket, name):
+        with contextlib.suppress(AttributeError, OSError):  # Not every system has each option.
             result.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
     return result
 

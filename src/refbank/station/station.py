@@ -89,7 +89,8 @@ class Station:
 
         `scoring` is "local" for a replica of the bank in this process, "cluster" for the nodes, or
         "auto" for the replica whenever this credential and PC can hold it and it is loaded.
-        `thread_count` threads search the replica; by default one for each core, and at most 4.
+        `thread_count` threads search the replica, and as many select a summary; by default one
+        for each core, and at most 4.
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
         count of the smallest calibration part.
@@ -123,6 +124,7 @@ class Station:
                 f"thread_count={thread_count!r}; expected an integer from 1 to {_MAX_THREAD_COUNT}"
             )
         limits = SyncLimits(
+            thread_count=int(thread_count),
             upload_vectors_per_hour=upload_vectors_per_hour,
             retention_seconds=retention_seconds,
             max_retained_bytes=int(_RETAINED_DISK_SHARE * disk_budget_bytes),

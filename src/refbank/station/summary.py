@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.cores import count_available_cores, lower_thread_priority
+from refbank.cores import lower_thread_priority
 from refbank.coreset import extend_greedy
 from refbank.memory import read_available_memory_bytes
 from refbank.search import ExactIndex, search_indexes
@@ -23,7 +23,6 @@ POOL_BYTES = 128 * 2**20  # of the candidates that one greedy run sees, at least
 _WIDE_POOL_ROW_COUNT = 2**17
 _MAX_POOL_BYTES = 2**30
 _MAX_POOL_MEMORY_SHARE = 0.25  # of the available memory
-_MAX_THREAD_COUNT = 4
 _POOL_ROWS_PER_SELECTION = 32
 _SEARCH_BYTES = 32 * 2**20
 _FLOAT32_ERROR = 2e-6  # a score's relative error, and its rounding to float32
@@ -39,14 +38,13 @@ def choose_pool_size(dimension: int, available_bytes: int) -> int:
 
 
 @contextmanager
-def _use_low_priority_threads() -> Iterator[int]:
-    """Run the search's parallel work on threads that yield to live parts. Yield their count."""
-    thread_count = min(count_available_cores(), _MAX_THREAD_COUNT)
+def _use_low_priority_threads(thread_count: int) -> Iterator[None]:
+    """Run the search's parallel work on threads that yield to live parts."""
     with (
         ThreadPoolExecutor(thread_count, "refbank-summary", lower_thread_priority) as executor,
         redirect_threads(executor.map),
     ):
-        yield thread_count
+        yield
 
 
 @dataclass(frozen=True)
@@ -63,9 +61,15 @@ class Candidates:
     """The withheld patches that the bank does not cover. Their vectors stay on disk."""
 
     def __init__(
-        self, reference_set: ReferenceSet, array_ids: list[int], threshold: float, dimension: int
+        self,
+        reference_set: ReferenceSet,
+        array_ids: list[int],
+        threshold: float,
+        dimension: int,
+        thread_count: int,
     ) -> None:
         self._reference_set, self._threshold, self._dimension = reference_set, threshold, dimension
+        self._thread_count = thread_count
         self._ranges: list[_SegmentRange] = []
         batch_ids = []
         row_indices, distances = [np.empty(0, np.intp)], [np.empty(0, np.float32)]
@@ -117,14 +121,14 @@ class Candidates:
         if len(uncovered := self.find_uncovered()) == 0:
             return
         chunk_size = _SEARCH_BYTES // (4 * self._dimension)
-        with _use_low_priority_threads() as thread_count:
+        with _use_low_priority_threads(self._thread_count):
             index = ExactIndex.build(
-                points, thread_count=thread_count, expected_query_count=len(uncovered)
+                points, thread_count=self._thread_count, expected_query_count=len(uncovered)
             )
             for indices, vectors in self._read_chunks(uncovered, chunk_size):
                 bounds = self._distances[indices].astype(np.float64)
                 distances, _ = search_indexes(
-                    [index], vectors, upper_bounds=bounds, thread_count=thread_count
+                    [index], vectors, upper_bounds=bounds, thread_count=self._thread_count
                 )
                 self._distances[indices] = np.minimum(bounds, distances)
 
@@ -139,9 +143,9 @@ class Candidates:
         """Return the selected vectors. The pool's memory is free again afterwards."""
         for indices, vectors in self._read_chunks(pool, len(pool)):
             distances = self._distances[indices]
-            with _use_low_priority_threads() as thread_count:
+            with _use_low_priority_threads(self._thread_count):
                 result = extend_greedy(
-                    vectors, distances, max_count, self._threshold, thread_count=thread_count
+                    vectors, distances, max_count, self._threshold, thread_count=self._thread_count
                 )
             self._distances[indices] = result.distances
             self._selected = np.concatenate([self._selected, indices[result.selected_indices]])

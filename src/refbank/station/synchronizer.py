@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True, kw_only=True)
 class SyncLimits:
+    thread_count: int
     upload_vectors_per_hour: int
     retention_seconds: float
     max_retained_bytes: int
@@ -141,7 +142,9 @@ class Synchronizer:
         threshold, dimension = properties.filter_threshold, properties.dimension
         new_count = self._reference_set.count_unsummarized_patches()
         while available_count > 0:
-            candidates = Candidates(self._reference_set, array_ids, threshold, dimension)
+            candidates = Candidates(
+                self._reference_set, array_ids, threshold, dimension, self._limits.thread_count
+            )
             for points in self._read_kept_points(properties.checked_version):
                 candidates.cover_with(points)
             max_count = min(available_count, POOL_BYTES // (4 * dimension))

@@ -52,7 +52,7 @@ SCHEDULING_HEADERS = [
 
 
 class Scores(msgspec.Struct):
-    """One entry for each patch. With top_count, the other patches have null and -1."""
+    """One entry for each patch. One that top_count or threshold omits has null and -1."""
 
     version: int
     digest: str
@@ -252,7 +252,8 @@ PARAMETER_DESCRIPTIONS = {
     "excluded_count": "The patch count, if the body ends with one int64 vector ID for each patch: "
     "a row that the patch ignores.",
     "top_count": "Compute only this many of the largest distances.",
-    "extractor_id": "Refused if it differs from the part type's.",
+    "threshold": "Compute only the distances above it. The others are proved not to exceed it.",
+    "extractor_id": "Required if the part type has one, and must equal it.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
     "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row; "
     "1e30 if it is unknown.",

@@ -235,7 +235,7 @@ def test_credential_lifecycle(admin_cli, empty_part_type, create_rows):
     assert "role='station'" in admin_cli.read_error("credential", "list", "--config", path)
     admin_cli.read_text("credential", "revoke", credential_id)
     assert re.search(
-        f"{credential_id} +station +p01-s07 +yes", admin_cli.read_text("credential", "list")
+        f"{credential_id} +station +p01-s07 .+yes", admin_cli.read_text("credential", "list")
     )
     assert "revoked" in admin_cli.read_error(*upload)
 

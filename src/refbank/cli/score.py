@@ -34,12 +34,15 @@ _MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grid
 
 class PartScore(msgspec.Struct, frozen=True):
     part_index: int
-    score: float  # the largest patch distance
-    patch_index: int  # of that patch, within the part
-    vector_id: int  # its nearest bank row
+    # None with --above-threshold-only, if no distance is above the threshold.
+    score: float | None = None  # the largest patch distance
+    patch_index: int | None = None  # of that patch, within the part
+    vector_id: int | None = None  # its nearest bank row
 
 
 def _summarize_part(part_index: int, result: ScoreResult) -> PartScore:
+    if np.isnan(result.distances).all():
+        return PartScore(part_index)
     index = int(np.nanargmax(result.distances))
     return PartScore(
         part_index, float(result.distances[index]), index, int(result.vector_ids[index])
@@ -119,6 +122,10 @@ def score_file(
     threshold: Annotated[
         float | None, typer.Option(min=0, help="The heat map shows larger distances in red.")
     ] = None,
+    above_threshold_only: Annotated[
+        bool,
+        typer.Option("--above-threshold-only", help="Compute only distances above --threshold."),
+    ] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -138,8 +145,12 @@ def score_file(
     )
     if len(rows) == 0:
         raise InvalidInputError(f"{file} is empty; expected at least one row")
-    if heat_map is None and threshold is not None:
-        raise InvalidInputError("--threshold applies only to --heat-map")
+    if (above_threshold_only and threshold is None) or (
+        threshold is not None and heat_map is None and not above_threshold_only
+    ):
+        raise InvalidInputError(
+            "--above-threshold-only needs --threshold, which applies only to it and to --heat-map"
+        )
     if grid is None and array.ndim == 3:
         _warn_of_flattened_batch(array.shape, file)
     shape = array.shape if grid is None else _apply_grid(array.shape, grid)
@@ -160,6 +171,7 @@ def score_file(
                     patches,
                     version=version,
                     top_count=top_count,
+                    threshold=threshold if above_threshold_only else None,
                     extractor_id=extractor_id,
                     priority="background" if len(rows) > patch_count else None,
                 )

@@ -38,14 +38,24 @@ def convert_excluded_ids(values: ArrayLike | None, patch_count: int) -> VectorId
     return array.astype("<i8").reshape(patch_count, 1 + has_pairs)
 
 
-class ScoreQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The query parameters of a score request."""
+class ScoreQuery(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    """The query parameters of a score request. An older node refuses only those that are set."""
 
     version: Version | None = None  # exactly this version
     min_version: Version | None = None  # the floor; ignored with `version`
     digest: str | None = None  # of a committed version; lets a replica that staged it use it
     top_count: Annotated[int, Meta(ge=1)] | None = None
+    threshold: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     extractor_id: str | None = None
+
+    @property
+    def sufficient_distance(self) -> float:
+        """The largest float32 up to `threshold`: a smaller distance cannot round to above it."""
+        threshold = self.threshold or 0.0
+        rounded = np.float32(threshold)
+        return float(rounded if float(rounded) <= threshold else np.nextafter(rounded, 0))
 
 
 class ShardRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -78,7 +88,7 @@ class ProbeReply(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class ScoreResult:
-    """For each patch, the nearest row of one version. With `top_count`, others are NaN and -1."""
+    """For each patch, the nearest row of one version. An omitted patch has NaN and -1."""
 
     version: int
     digest: str
@@ -103,11 +113,13 @@ class ScoreResult:
             records["vector_id"].copy(),
         )
 
-    def finalize(self, top_count: int | None) -> ScoreResult:
-        """Round the distances to float32, and keep only the `top_count` largest, if given."""
+    def finalize(self, top_count: int | None, threshold: float | None = None) -> ScoreResult:
+        """Round the distances to float32, and keep the `top_count` largest above `threshold`."""
         distances, vector_ids = self.distances.astype(np.float32), self.vector_ids
         if top_count is not None:
-            omitted = np.argsort(-self.distances, kind="stable")[top_count:]  # NaN sorts last
-            vector_ids = vector_ids.copy()
-            distances[omitted], vector_ids[omitted] = np.nan, -1
+            distances[np.argsort(-self.distances, kind="stable")[top_count:]] = np.nan
+        if threshold is not None:
+            distances[distances <= np.float64(threshold)] = np.nan
+        if top_count is not None or threshold is not None:
+            vector_ids = np.where(np.isnan(distances), -1, vector_ids)
         return ScoreResult(self.version, self.digest, distances, vector_ids)

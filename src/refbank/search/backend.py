@@ -42,6 +42,7 @@ class SearchBackend(Protocol):
         upper_bounds: Distances | None = None,
         excluded_row_ids: VectorIds | None = None,
         top_count: int | None = None,
+        sufficient_distance: float = 0.0,
         thread_count: int = 1,
         cancellation: Cancellation | None = None,
     ) -> tuple[Distances, VectorIds]:

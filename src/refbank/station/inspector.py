@@ -17,7 +17,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
 from refbank.scoring.local.scorer import LocalScorer
 from refbank.scoring.scorer import BankScorer
-from refbank.station.calibration import Calibrator
+from refbank.station.calibration import Calibrator, Threshold
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.floor import VersionFloor
 from refbank.station.part_shapes import check_grid_width
@@ -27,6 +27,29 @@ from refbank.station.results import Verdict
 from refbank.station.scoring_paths import ScoringPaths
 
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
+
+
+def _score_above_threshold(
+    bank: RemoteBank,
+    part: NDArray[Any],
+    top_count: int | None,
+    threshold: Threshold,
+    options: CallOptions,
+) -> ScoreResult:
+    """Keep the distances above the threshold of the result's version, which is not known before.
+
+    The lowest recent threshold stands in for it. If that was too high, the search is repeated.
+    """
+    assumed = min([threshold.calibration.threshold, *threshold.bounds.values()])
+    result = bank.limit_timeout(options).score_live_patches(
+        part, top_count=top_count, threshold=assumed
+    )
+    value = threshold.compute_value(bank.limit_timeout(options), result.version)
+    if value < assumed:
+        return bank.limit_timeout(options).score_live_patches(
+            part, version=result.version, top_count=top_count, threshold=value
+        )
+    return result.finalize(None, value)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -42,14 +65,20 @@ class Inspector:
     request_report: Callable[[], None]
 
     def inspect_part(
-        self, part: NDArray[Any], top_count: int | None, timeout_seconds: float
+        self,
+        part: NDArray[Any],
+        top_count: int | None,
+        above_threshold_only: bool,
+        timeout_seconds: float,
     ) -> Verdict:
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
         ) -> Verdict:
             bank = dataclasses.replace(self.bank, scorer=scorer)
             while True:
-                if verdict := self._judge_part(path, bank, part, top_count, options):
+                if verdict := self._judge_part(
+                    path, bank, part, top_count, above_threshold_only, options
+                ):
                     return verdict
 
         options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
@@ -73,25 +102,33 @@ class Inspector:
         bank: RemoteBank,
         part: NDArray[Any],
         top_count: int | None,
+        above_threshold_only: bool,
         options: CallOptions,
     ) -> Verdict | None:
         """Return None if a concurrent call has returned a newer version in the meantime."""
         if path == "local" and (observed := bank.client.get_cluster_identity()) is not None:
             self.binding.check_identity(observed)  # A restore makes the replica unusable.
-        result = bank.limit_timeout(options).score_live_patches(part, top_count=top_count)
+        threshold = self.calibrator.threshold  # read once, since a recalibration replaces it
+        if above_threshold_only and threshold is not None:
+            result = _score_above_threshold(bank, part, top_count, threshold, options)
+        else:
+            result = bank.limit_timeout(options).score_live_patches(part, top_count=top_count)
         if path == "cluster":
             self.binding.check_identity(bank.client.get_cluster_identity())
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",
-            score=float(np.nanmax(result.distances)),
+            score=None if np.isnan(score := np.fmax.reduce(result.distances)) else float(score),
             version=result.version,
             distances=result.distances,
             vector_ids=result.vector_ids,
             scoring=path,
             seconds_since_confirmation=self._measure_confirmation_age(path, result),
         )
-        verdict = self._apply_threshold(verdict, bank.limit_timeout(options), part.shape)
+        if threshold is not None:
+            verdict = self._apply_threshold(
+                verdict, threshold, bank.limit_timeout(options), part.shape
+            )
         if self.floor.advance_version(result.version, result.digest):
             return verdict
         return None
@@ -105,12 +142,10 @@ class Inspector:
         return None if confirmed_at is None else time.monotonic() - confirmed_at
 
     def _apply_threshold(
-        self, verdict: Verdict, bank: RemoteBank, shape: tuple[int, ...]
+        self, verdict: Verdict, threshold: Threshold, bank: RemoteBank, shape: tuple[int, ...]
     ) -> Verdict:
-        if (threshold := self.calibrator.threshold) is None:
-            return verdict
         score, version, distances = verdict.score, verdict.version, verdict.distances
-        assert score is not None and version is not None and distances is not None
+        assert version is not None and distances is not None
         self.calibrator.request_version(version)
         was_capped = threshold.needs_recalibration
         value = threshold.compute_value(bank, version)
@@ -118,7 +153,7 @@ class Inspector:
             self.request_report()
         verdict = dataclasses.replace(
             verdict,
-            outcome="pass" if score <= value else "fail",
+            outcome="pass" if score is None or score <= value else "fail",
             reason=None,
             threshold=value,
             calibration_version=threshold.calibration.version,

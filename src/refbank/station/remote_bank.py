@@ -92,11 +92,16 @@ class RemoteBank:
         *,
         version: int | None = None,
         top_count: int | None = None,
+        threshold: float | None = None,
         excluded_ids: VectorIds | None = None,
         priority: Priority = "live",
     ) -> ScoreResult:
         query = create_message(
-            ScoreQuery, version=version, top_count=top_count, extractor_id=self.extractor_id
+            ScoreQuery,
+            version=version,
+            top_count=top_count,
+            threshold=threshold,
+            extractor_id=self.extractor_id,
         )
         rows = convert_to_rows(patches, name="patches")
         options = CallOptions(priority, time.monotonic() + self.timeout_seconds)

@@ -19,7 +19,7 @@ class Verdict:
 
     outcome: Literal["pass", "fail", "not_inspected"]
     reason: str | None = None  # why the part was not inspected
-    score: float | None = None  # the largest of `distances`
+    score: float | None = None  # the largest of `distances`; None if all of them are NaN
     threshold: float | None = None
     version: int | None = None  # that all of `distances` come from
     # Below `version` while a recalibration runs; `threshold` is then a lower bound on its result.

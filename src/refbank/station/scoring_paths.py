@@ -66,6 +66,7 @@ class ClusterScorer:
             patches,
             version=query.version,
             top_count=query.top_count,
+            threshold=query.threshold,
             excluded_vector_ids=excluded_ids,
             priority=options.priority,
             extractor_id=query.extractor_id,

@@ -344,17 +344,21 @@ class Station:
         patches: ArrayLike,
         *,
         top_count: int | None = None,
+        above_threshold_only: bool = False,
         timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
     ) -> Verdict:
         """Judge one part. It never raises: any failure gives "not_inspected" and the reason.
 
         With `top_count`, only that many of the largest distances are computed and the others
-        are NaN. The score and the outcome are the same.
+        are NaN. The score and the outcome are the same. With `above_threshold_only`, only the
+        distances above the threshold are computed, so a part that passes has the score None.
         """
         try:
             self._check_open()
             part = convert_to_part(patches, "patches")
-            return self._inspector.inspect_part(part, top_count, timeout_seconds)
+            return self._inspector.inspect_part(
+                part, top_count, above_threshold_only, timeout_seconds
+            )
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")

@@ -40,6 +40,7 @@ class ScoringCalls(BaseCalls):
         *,
         version: int | None = None,
         top_count: int | None = None,
+        threshold: float | None = None,
         excluded_vector_ids: ArrayLike | None = None,
         extractor_id: str | None = None,
         priority: Priority | None = None,
@@ -49,14 +50,19 @@ class ScoringCalls(BaseCalls):
         """Return each patch's exact nearest distance within one version.
 
         Without `version`, the version is never below one that this client has scored on or waited
-        for. With `top_count`, only that many of the largest distances are computed; the other
-        patches get NaN and -1. The default timeout is 30 seconds for each 8 MiB of patches.
+        for. With `top_count`, only that many of the largest distances are computed, and with
+        `threshold` only those above it; the other patches get NaN and -1.
+        The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
         """
         query = create_message(
-            ScoreQuery, version=version, top_count=top_count, extractor_id=extractor_id
+            ScoreQuery,
+            version=version,
+            top_count=top_count,
+            threshold=threshold,
+            extractor_id=extractor_id,
         )
         rows = convert_to_rows(patches, name="patches")
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))

@@ -137,9 +137,10 @@ class LocalScorer:
             patches,
             excluded_row_ids=excluded_ids,
             top_count=query.top_count,
+            sufficient_distance=query.sufficient_distance,
             thread_count=self._thread_count,
             cancellation=cancellation,
         )
         distances, vector_ids = _run_search(search, cancellation, options)
         result = ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
-        return result.finalize(query.top_count)
+        return result.finalize(query.top_count, query.threshold)

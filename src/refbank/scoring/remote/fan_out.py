@@ -7,7 +7,6 @@ import asyncio
 import msgspec
 import numpy as np
 
-from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
 from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.failover import NodeHealth
@@ -23,6 +22,7 @@ from refbank.protocol.scores import (
 )
 from refbank.protocol.transport import Transport, create_error
 from refbank.scoring.remote.replicas import Replicas, RouteSource, Shards
+from refbank.scoring.remote.rounds import Rounds
 from refbank.vectors import Distances, VectorIds, Vectors
 
 _DEFAULT_OPTIONS = CallOptions()
@@ -143,37 +143,30 @@ class FanOut:
         excluded_ids: VectorIds | None,
         options: CallOptions,
     ) -> ScoreResult:
-        """Send each patch to its home shard, then to each shard that could hold a nearer row."""
+        """Score on shards that no one node holds, all in one version."""
         manifest, router = await self._load_routing(
             query.version or max(query.min_version or 0, min(groups.values()))
         )
         shard_query = ScoreQuery(
-            version=manifest.version, digest=manifest.digest, extractor_id=query.extractor_id
+            version=manifest.version,
+            digest=manifest.digest,
+            threshold=query.threshold,
+            extractor_id=query.extractor_id,
         )
-        home_shards, lower_bounds = await asyncio.to_thread(router.route_patches, patches)
-        distances, vector_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
 
-        async def score_group(shards: Shards, is_first_round: bool) -> None:
-            selected = np.isin(home_shards, shards)
-            if not is_first_round:
-                selected = ~selected & (lower_bounds[:, shards].min(axis=1) <= distances)
-            rows = np.flatnonzero(selected)
-            # In the first round every shard confirms the digest, even for zero patches.
-            if not is_first_round and len(rows) == 0:
-                return
-            upper_bounds = None if is_first_round else distances[rows]
+        async def score_rows(
+            shards: Shards, rows: VectorIds, upper_bounds: Distances | None, top_count: int | None
+        ) -> ScoreResult:
             ids = None if excluded_ids is None else excluded_ids[rows]
+            rows_query = msgspec.structs.replace(shard_query, top_count=top_count)
             result = await self._score_shards(
-                shards, patches[rows], upper_bounds, shard_query, ids, options
+                shards, patches[rows], upper_bounds, rows_query, ids, options
             )
             if result.digest != manifest.digest:
                 raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
-            is_nearer = (result.distances < distances[rows]) | (
-                (result.distances == distances[rows]) & (result.vector_ids < vector_ids[rows])
-            )
-            distances[rows[is_nearer]] = result.distances[is_nearer]
-            vector_ids[rows[is_nearer]] = result.vector_ids[is_nearer]
+            return result
 
-        for is_first_round in (True, False):
-            await gather_or_cancel(score_group(shards, is_first_round) for shards in groups)
-        return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
+        routing = await asyncio.to_thread(router.route_patches, patches)
+        rounds = Rounds(list(groups), *routing, score_rows)
+        await rounds.find_nearest(query)
+        return ScoreResult(manifest.version, manifest.digest, rounds.distances, rounds.vector_ids)

@@ -244,4 +244,6 @@ class Scorer:
         self.raise_floor(version, digest)
         distances = np.concatenate([result.distances for result in results])
         vector_ids = np.concatenate([result.vector_ids for result in results])
-        return ScoreResult(version, digest, distances, vector_ids).finalize(query.top_count)
+        return ScoreResult(version, digest, distances, vector_ids).finalize(
+            query.top_count, query.threshold
+        )

@@ -253,6 +253,7 @@ def search_indexes(
     upper_bounds: Distances | None = None,
     excluded_row_ids: VectorIds | None = None,
     top_count: int | None = None,
+    sufficient_distance: float = 0.0,
     thread_count: int = 1,
     cancellation: Cancellation | None = None,
 ) -> tuple[Distances, VectorIds]:
@@ -262,6 +263,7 @@ def search_indexes(
     a row at a distance of at most its upper bound gets (inf, -1). A patch ignores the rows with
     its one or two excluded ids; -1 excludes none. With `top_count`, only that many patches with the
     largest distances (the first ones in a tie) keep their result, and the others get (nan, -1).
+    A result below `sufficient_distance` is the distance to some row, not always the nearest.
     Once `cancellation` is cancelled, the search stops and raises `SearchCancelledError`.
     """
     patches, count = np.ascontiguousarray(patches, np.float32), len(patches)
@@ -290,10 +292,10 @@ def search_indexes(
             excluded_ids = np.c_[excluded_row_ids]
             search.queries["excluded_row_id"] = excluded_ids.max(axis=1)
             search.queries["smaller_excluded_row_id"] = excluded_ids.min(axis=1)
-        if top_count is not None and top_count < count:
+        if top_count is not None and top_count < count and sufficient_distance == 0:
             search.find_farthest(top_count)
         else:
-            search.find_nearest()
+            search.find_nearest(sufficient_distance=sufficient_distance)
         distances, row_ids = search.get_distances(), search.queries["row_id"].copy()
     else:
         distances, row_ids = np.full(count, np.inf), np.full(count, -1)

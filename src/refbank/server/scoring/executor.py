@@ -78,13 +78,15 @@ class ScoringExecutor:
         upper_bounds: Distances | None,
         top_count: int | None,
         excluded_ids: VectorIds | None = None,
+        sufficient_distance: float = 0.0,
     ) -> tuple[Distances, VectorIds, float]:
         """Return the distances, the vector IDs and the thread-seconds that the search took.
 
         Cancelling the call stops the search.
         """
         count, credential_id = len(patches), flow.credential_id
-        workload = (flow.part_type, top_count is None, upper_bounds is None, count.bit_length())
+        mode = (top_count is None, sufficient_distance == 0)
+        workload = (flow.part_type, mode, upper_bounds is None, count.bit_length())
         estimated_seconds = count * self._costs.get_seconds_per_patch(workload, credential_id)
         self._last_estimates[flow] = estimated_seconds
         forecast = self._pool.create_forecast(flow, estimated_seconds)
@@ -105,6 +107,7 @@ class ScoringExecutor:
             upper_bounds=upper_bounds,
             excluded_row_ids=excluded_ids,
             top_count=top_count,
+            sufficient_distance=sufficient_distance,
             thread_count=slice_count,
             cancellation=search.cancellation,
         )

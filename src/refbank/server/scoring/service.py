@@ -132,7 +132,13 @@ class ScoringService:
             )
         flow = Flow(options.caller.credential_id, options.priority, name)
         distances, vector_ids, thread_seconds = await self.executor.search_patches(
-            flow, indexes, patches, upper_bounds, query.top_count, excluded_ids
+            flow,
+            indexes,
+            patches,
+            upper_bounds,
+            query.top_count,
+            excluded_ids,
+            query.sufficient_distance,
         )
         part_count = len(patches) / PATCHES_PER_PART if upper_bounds is None else 0.0
         latency_seconds = time.perf_counter() - started_at

@@ -1,0 +1,64 @@
+"""The threshold mode gives the full search's outcome, and its distances above the threshold."""
+
+import numpy as np
+import pytest
+
+from refbank.errors import InvalidInputError
+from refbank.station.calibration import Calibrator
+
+
+def assert_omits_the_rest(actual, full, threshold):
+    is_above = full.distances.astype(np.float64) > threshold
+    np.testing.assert_array_equal(actual.distances, np.where(is_above, full.distances, np.nan))
+    np.testing.assert_array_equal(actual.vector_ids, np.where(is_above, full.vector_ids, -1))
+
+
+def test_client_keeps_exactly_the_distances_above_the_threshold(line):
+    line.create_part_type(5000)
+    line.publish_vectors(line.sample_patches(5000))
+    patches = line.sample_patches(800)
+    full = line.client.score_patches(line.part_type, patches)
+    median = np.sort(full.distances)[400]
+    for threshold in (0, median, float(median), np.nextafter(float(median), 0), 100):
+        result = line.client.score_patches(line.part_type, patches, threshold=threshold)
+        assert_omits_the_rest(result, full, threshold)
+    result = line.client.score_patches(line.part_type, patches, threshold=median, top_count=3)
+    assert_omits_the_rest(result, full, np.sort(full.distances)[-4])
+    for threshold in (-1, np.nan, np.inf, "high"):
+        with pytest.raises(InvalidInputError, match="threshold"):
+            line.client.score_patches(line.part_type, patches, threshold=threshold)
+
+
+@pytest.mark.parametrize("scoring", ["cluster", "local"])
+def test_verdict_equals_the_full_one_also_when_a_version_lowers_the_threshold(
+    line, monkeypatch, scoring
+):
+    line.create_part_type(5000)
+    line.publish_vectors(line.sample_patches(50))
+    monkeypatch.setattr(Calibrator, "request_version", lambda *_: None)
+    with line.open_station(scoring=scoring) as station:
+        station.wait_until_ready()
+        part = line.sample_patches(20)
+        assert station.inspect_part(part, above_threshold_only=True).outcome == "not_inspected"
+        first = station.calibrate_threshold(line.sample_parts(19), 0.25)
+        outcomes = set()
+        for row_count in (0, 3000):
+            version = line.publish_vectors(line.sample_patches(row_count)) if row_count else 1
+            # Its distance is between the two versions' thresholds.
+            part[0], part[0, 2] = line.export_bank(1)[0], first.threshold / 2
+            while (
+                verdict := station.inspect_part(part, above_threshold_only=True)
+            ).version < version:
+                pass
+            if row_count:
+                assert verdict.outcome == "fail" and verdict.threshold < first.threshold / 2
+            for other in line.sample_parts(20):
+                verdict = station.inspect_part(other, above_threshold_only=True)
+                full = station.inspect_part(other)
+                assert (verdict.outcome, verdict.threshold) == (full.outcome, full.threshold)
+                assert verdict.score == (None if full.outcome == "pass" else full.score)
+                assert_omits_the_rest(verdict, full, full.threshold)
+                outcomes.add(verdict.outcome)
+        assert outcomes == {"pass", "fail"}
+        verdict = station.inspect_part(line.export_bank(1)[:5], above_threshold_only=True)
+        assert verdict.outcome == "not_inspected" and "incomplete" in verdict.reason

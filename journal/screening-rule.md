@@ -56,6 +56,17 @@ The chosen rule on three further seeds, with 20 rounds: **0 of 8,095** healthy s
 gross faults none passed; of 180 with matched noise 2 passed, both on `diffuse`. In 40 uploads of 16
 rows, a faulty station got its limit into the bank and no more: 32 to 256 rows by the bank's size.
 
+## Effect on verdicts
+
+`benchmarks/faulty_station.py` runs real stations on a one-node cluster, at a false-reject rate of 5%.
+Screened, the faulty station got 0 to 320 rows into a bank. Missed defects rose by at most 1.0 points
+and false rejects by at most 0.5, in 105 trials, and not at all in 7 trials at 2M rows.
+
+The control sends 16,000 rows at gain 255 with `skip_review`. In a small bank every normal part then
+fails, since the threshold is capped. In a full bank of 20,000, false rejects rose by 19 points on
+`clustered` and by at most 0.5 elsewhere. A filling bank and the 2M bank did not change, so those
+trials would have passed without screening: two syncs are too few to hurt a large bank.
+
 ## Wrong guesses
 
 - **Distance to a sample is enough.** It held 11 of 270 healthy `clustered` syncs. A sample misses the

@@ -134,13 +134,20 @@ def test_router(edits):
         assert set(home_shards) <= set(range(router.shard_count)) and (bounds >= 0).all()
 
 
-def deliver_bytes(stream, content, draw_size):
+def deliver_frame(stream, content, is_accepted, draw_size):
+    """Return the frame, and whether it was discarded. One that is already complete is not."""
+    received, is_discarded = stream.read_frame(lambda _: is_accepted), False
     while content:
+        if received.done():
+            assert received.result() is None and not is_accepted
+            stream.discard_frame()
+            received, is_discarded = stream.read_frame(), True
         buffer = stream.get_buffer(-1)
         size = min(len(buffer), len(content), draw_size())
         assert size > 0
         buffer[:size], content = content[:size], content[size:]
         stream.buffer_updated(size)
+    return received.result(), is_discarded
 
 
 @FUZZ_SETTINGS
@@ -149,10 +156,11 @@ def test_frames_survive_any_fragmentation_and_refusal(frames, data):
     async def receive_frames():
         stream = FrameStream(mock.Mock(asyncio.Transport))
         for header, body, is_accepted in frames:
-            received = stream.read_frame(mock.Mock(return_value=is_accepted))
             content = struct.pack("<II", len(header), len(body)) + body + header
-            deliver_bytes(stream, content, functools.partial(data.draw, st.integers(1, 20)))
-            assert received.result() == ((header, body) if is_accepted else None)
+            draw_size = functools.partial(data.draw, st.integers(1, 20))
+            frame, is_discarded = deliver_frame(stream, content, is_accepted, draw_size)
+            assert is_discarded == (not is_accepted and bool(header or body))
+            assert frame == ((b"", b"") if is_discarded else (header, body))
         stream.transport.abort.assert_not_called()
 
     asyncio.run(receive_frames())

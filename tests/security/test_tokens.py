@@ -1,5 +1,6 @@
 import msgspec
 import pytest
+from aiohttp import test_utils, web
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -8,8 +9,9 @@ from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol import credentials
 from refbank.protocol.heads import HeadStatement, read_head_key, sign_head, verify_head
 from refbank.protocol.messages import Member, PartType
-from refbank.protocol.node_tokens import Audience, address_token
+from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience, address_token
 from refbank.protocol.signatures import SigningKey
+from refbank.protocol.transport import Transport
 from refbank.server.api.authorization import check_audience
 from refbank.server.keyring import Caller, Keyring, NodeSecrets
 
@@ -84,3 +86,27 @@ def test_head_is_valid_only_for_its_key_content_and_part_type():
     ):
         with pytest.raises(UnavailableError):
             verify_head(public_key, name, wrong)
+
+
+async def test_forwarded_request_carries_no_token_of_the_forwarding_node():
+    secrets = NodeSecrets(
+        format_version=1, upgraded_cluster_id="", cluster_secret="new", shared_secret="old"
+    )
+    keyring, received = Keyring(secrets, "a"), []
+
+    async def record_tokens(request):
+        received.append(
+            [request.headers.get(name) for name in ("Authorization", NODE_TOKEN_HEADER)]
+        )
+        return web.Response()
+
+    application = web.Application()
+    application.router.add_get("/", record_tokens)
+    transport = Transport(lambda url: keyring.create_headers(Audience("b", url)))
+    async with test_utils.TestServer(application) as server:
+        for headers in (None, {"Authorization": "Bearer caller"}):
+            await transport.request_bytes(
+                str(server.make_url("")), "GET", "/", headers=headers, timeout_seconds=60
+            )
+    await transport.close()
+    assert all(received[0]) and received[1] == ["Bearer caller", None]

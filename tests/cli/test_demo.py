@@ -24,7 +24,7 @@ def test_demo_passes_and_cleans_up(tmp_path):
         text=True,
     )
     assert result.returncode == 0, result.stdout + result.stderr
-    for name in ("Crash", "Exactness", "Verdicts", "Radius", "Ledger"):
+    for name in ("Crash", "Exactness", "Verdicts", "Radius", "Ledger", "Outage"):
         assert f"PASS  {name}" in result.stdout
     assert list(tmp_path.iterdir()) == []
 
@@ -34,6 +34,7 @@ def test_failed_check_sets_the_exit_code(cli, monkeypatch):
         run_rounds=lambda: [checks.Check("Crash", True, "")],
         inspect_parts=lambda: [checks.Check("Exactness", False, "")],
         audit_versions=lambda: ([], []),
+        inspect_during_outage=lambda: checks.Check("Outage", True, ""),
     )
     monkeypatch.setattr(command, "Scenario", lambda *_: scenario)
     result = cli.run_command("demo")
@@ -45,6 +46,17 @@ def test_radius_check_detects_a_false_or_poor_radius():
     assert not checks.check_radii([create_report(1, recorded_radius=0.999)]).passed
     assert not checks.check_radii([create_report(1, greedy_radius=0.48)]).passed
     assert not checks.check_radii([create_report(1, greedy_radius=0.0)]).passed
+
+
+def test_outage_check_detects_a_lost_or_different_verdict():
+    results = [SimpleNamespace(distances=np.ones(2))]
+    for outcome, distances, is_expected in [
+        ("pass", np.ones(2), True),
+        ("pass", np.zeros(2), False),
+        ("not_inspected", np.ones(2), False),
+    ]:
+        verdicts = [SimpleNamespace(outcome=outcome, distances=distances)]
+        assert checks.check_outage(verdicts, results).passed == is_expected
 
 
 def test_ledger_check_detects_each_violation():

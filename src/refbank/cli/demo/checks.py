@@ -12,6 +12,7 @@ from refbank.client.sync_client import Client
 from refbank.coreset import select_greedy
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreResult
 from refbank.station import Verdict
 from refbank.vectors import Distances, Vectors
 
@@ -147,4 +148,20 @@ def check_verdicts(normal: Sequence[Verdict], defective: Sequence[Verdict]) -> C
         2 * pass_count > len(normal) and 2 * fail_count > len(defective),
         f"{pass_count} of {len(normal)} normal parts passed; {fail_count} of {len(defective)} "
         "defective parts failed",
+    )
+
+
+def check_outage(verdicts: Sequence[Verdict], cluster_results: Sequence[ScoreResult]) -> Check:
+    """`cluster_results` are those of the same parts, from before the outage."""
+    equal_count = sum(
+        verdict.outcome != "not_inspected"
+        and verdict.distances is not None
+        and np.array_equal(verdict.distances, result.distances)
+        for verdict, result in zip(verdicts, cluster_results, strict=True)
+    )
+    return Check(
+        "Outage",
+        equal_count == len(verdicts) > 0,
+        f"with every node down, {equal_count} of {len(verdicts)} parts were judged, with the "
+        "cluster's distances bit for bit",
     )

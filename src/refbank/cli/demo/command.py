@@ -21,7 +21,8 @@ def run_demo(
     ] = None,
 ) -> None:
     """Start a cluster, merge the contributions of simulated stations, kill a node mid-merge,
-    inspect parts and check every result. Exits with status 1 if a check fails."""
+    inspect parts, also with every node down, and check every result. Exits with status 1 if a
+    check fails."""
     with contextlib.ExitStack() as resources:
         if directory is None:
             directory = Path(resources.enter_context(tempfile.TemporaryDirectory("-refbank-demo")))
@@ -31,7 +32,7 @@ def run_demo(
         scenario = Scenario(directory.absolute(), resources)
         checks = scenario.run_rounds() + scenario.inspect_parts()
         reports, version_checks = scenario.audit_versions()
-        checks += version_checks
+        checks += [*version_checks, scenario.inspect_during_outage()]
     print()
     print_records(
         {

@@ -1,4 +1,5 @@
-"""The demo's steps: stations contribute while a node dies, then a station inspects parts."""
+"""The demo's steps: stations contribute while a node dies, then a station inspects parts,
+also with every node down."""
 
 from __future__ import annotations
 
@@ -20,7 +21,7 @@ from refbank.protocol.ledger import Receipt
 from refbank.simulation.mixture import DIMENSION, Mixture
 from refbank.station.station import Station
 from refbank.testing.local_cluster import LocalCluster
-from refbank.vectors import convert_to_rows
+from refbank.vectors import Vectors, convert_to_rows
 
 PART_TYPE = "door-panel"
 CAPACITY = 2000
@@ -61,9 +62,10 @@ class Scenario:
         self._failpoint_directory.mkdir()
         self._mixture = Mixture("overlapping", 0)
         self._uploads: dict[str, Upload] = {}
+        self._parts: list[Vectors] = []
         self._resends: list[tuple[Receipt, Receipt]] = []
         self._progress = resources.enter_context(create_progress())
-        self._task = self._progress.add_task("Demo", total=ROUND_COUNT + 4)
+        self._task = self._progress.add_task("Demo", total=ROUND_COUNT + 5)
 
         self._log_step("Compiling the kernels for this CPU (cached after the first run)")
         warm_kernel_cache()
@@ -77,7 +79,10 @@ class Scenario:
         self._stations = []
         for index in range(STATION_COUNT):
             station_id = f"p01-s{index:02}"
-            token = self._client.create_credential("station", station_id).token
+            # The first station scores on its own replica, and the others on the cluster.
+            token = self._client.create_credential(
+                "station", station_id, may_replicate=index == 0
+            ).token
             client = resources.enter_context(RecordingClient(self._cluster.endpoints, token))
             client.uploads = self._uploads
             station = Station(
@@ -154,6 +159,7 @@ class Scenario:
             f"{INSPECTED_PART_COUNT} normal and {INSPECTED_PART_COUNT} defective ones"
         )
         station = self._stations[0]
+        station.wait_until_ready()
         defect_counts = [0] * (CALIBRATION_PART_COUNT + INSPECTED_PART_COUNT)
         defect_counts += [DEFECT_PATCH_COUNT] * INSPECTED_PART_COUNT
         parts = [
@@ -161,7 +167,7 @@ class Scenario:
             for index, defect_count in enumerate(defect_counts)
         ]
         station.calibrate_threshold(parts[:CALIBRATION_PART_COUNT], FALSE_REJECT_RATE)
-        parts = parts[CALIBRATION_PART_COUNT:]
+        self._parts = parts = parts[CALIBRATION_PART_COUNT:]
         verdicts = [station.inspect_part(part) for part in parts]
         versions = {verdict.version for verdict in verdicts if verdict.version is not None}
         banks = {version: self._client.export_vectors(PART_TYPE, version) for version in versions}
@@ -176,8 +182,18 @@ class Scenario:
             checks.create_version_report(self._client, manifest, self._uploads)
             for manifest in reversed(self._client.list_manifests(PART_TYPE))
         ]
-        self._log_event("Stopping the cluster")
         return reports, [
             checks.check_radii(reports),
             checks.check_ledger(reports, self._uploads, self._resends),
         ]
+
+    def inspect_during_outage(self) -> Check:
+        station = self._stations[0]
+        self._log_step(
+            f"Killing all {NODE_COUNT} nodes; {station.station_id} inspects on its own replica"
+        )
+        version = station.get_state().replica_version
+        expected = [self._client.score_patches(PART_TYPE, p, version=version) for p in self._parts]
+        for index in range(NODE_COUNT):
+            self._cluster.kill_node(index)
+        return checks.check_outage([station.inspect_part(p) for p in self._parts], expected)

@@ -89,6 +89,7 @@ def test_pool_grows_for_wide_rows_only_within_the_memory(dimension, available_mi
     assert size == expected_mib * 2**20 // (4 * dimension)
 
 
+@pytest.mark.usefixtures("line_on_each_path")
 def test_patches_that_the_full_bank_covers_are_withheld(line):
     line.create_part_type()
     line.publish_vectors(line.sample_patches(2000))
@@ -100,6 +101,7 @@ def test_patches_that_the_full_bank_covers_are_withheld(line):
     assert line.compute_distances(patches[-1:]) == 0
 
 
+@pytest.mark.usefixtures("line_on_each_path")
 def test_rechecks_keep_every_raw_patch_covered_while_rows_are_evicted(line):
     line.create_part_type()
     batches = []
@@ -120,6 +122,7 @@ def create_points(line, *points):
     return np.pad(np.array(points, np.float32), ((0, 0), (0, line.DIMENSION - 2)))
 
 
+@pytest.mark.usefixtures("line_on_each_path")
 def test_a_redundant_patch_stays_covered_when_its_row_is_evicted(line):
     line.create_part_type(capacity=5)
     line.publish_vectors(create_points(line, (0, 0), (10.5, 0), (100, 0), (110, 0), (200, 0)))
@@ -180,6 +183,7 @@ def test_a_defect_supplies_no_redundant_patch_to_a_later_contribution(line):
         assert count_rows(line.sync_station(station)) == 1
 
 
+@pytest.mark.usefixtures("line_on_each_path")
 def test_patches_are_sent_after_the_retraction_of_another_stations_covering_rows(line):
     line.create_part_type()
     vectors = line.sample_patches(2000)

@@ -16,6 +16,7 @@ import pytest
 from refbank import Client, errors
 from refbank.client.version_source import ClusterVersionSource
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.files import AtomicFile
 from refbank.scoring.local import scorer as local_scorer
 from refbank.search import KernelCheckError
 from refbank.station import floor as floor_module
@@ -337,6 +338,33 @@ def test_full_disk_leaves_the_loaded_version_in_use(bank_line, monkeypatch, scor
             verdict = station.inspect_part(part)
             assert (verdict.version, verdict.scoring, verdict.reason) == (1, "local", None)
         wait_until_loaded(line, station, 2)
+
+
+def test_restart_on_a_full_disk_serves_the_stored_version(bank_line, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    open_calibrated(bank_line).close()
+    monkeypatch.setattr(AtomicFile, "write", fail_write)
+    with bank_line.open_station() as station:
+        station.wait_until_ready()
+        assert station.inspect_part(bank_line.export_bank()[:20]).outcome == "pass"
+
+
+def test_offline_sync_filters_on_the_replica(private_cluster, private_line):
+    line = private_line
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(2000))
+    covered, novel = line.export_bank(), line.sample_patches(1, offset=0.99)
+    with line.open_station(scoring="local") as station:
+        line.sync_station(station)
+        station.wait_until_ready()
+        stop_nodes(private_cluster)
+        station.add_approved_patches(np.concatenate([covered, novel]))
+        assert station.sync_contributions(timeout_seconds=2) == []
+        assert station.get_state().unsent_contribution_count == 1
+        start_nodes(private_cluster)
+        assert line.sync_station(station)[0].row_count == 1
 
 
 def test_each_corrupt_file_is_replaced_before_a_verdict(bank_line):

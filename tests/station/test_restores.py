@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.station.replica_source import ClientSource
 from refbank.testing import LocalCluster
 
 
@@ -36,7 +37,7 @@ class Clusters:
         self.run_command("restore", backup_name)
 
     def open_station(self, station_id="s1", **options):
-        token = self._line.client.create_credential("station", station_id).token
+        token = self._line.client.create_credential("station", station_id, may_replicate=True).token
         client = self._cluster.create_client(token)
         return self._line.open_station(station_id, client=client, **options)
 
@@ -78,6 +79,28 @@ def test_a_retraction_holds_in_every_later_restore(clientless_line, clusters):
         assert clusters.sync_station("s2", directory_name="replacement") == []
         line.publish_vectors(line.sample_patches(1))
         assert line.compute_distances(np.concatenate([resent, replaced])).min() > 2
+
+
+def test_a_restore_discards_the_replica(clientless_line, clusters, monkeypatch):
+    async def refuse_download(*_):
+        raise errors.UnavailableError("the test blocks downloads")
+
+    line = clientless_line
+    clusters.run_command("backup", "backup")
+    line.publish_vectors(lost := line.sample_patches(1, offset=3))
+    with clusters.open_station(scoring="local") as station:
+        station.wait_until_ready()
+        assert station.inspect_part(lost).score == 0
+    clusters.restore_backup("backup")
+    with monkeypatch.context() as patch:
+        patch.setattr(ClientSource, "fetch_blobs", refuse_download)
+        with clusters.open_station(scoring="local") as station:
+            line.wait_until(lambda: "blocks" in (station.get_state().replica_error or ""))
+            assert station.get_state().replica_version is None
+            assert not (line.directory / "s1" / "replica" / "served-version").exists()
+    with clusters.open_station(scoring="local") as station:
+        station.wait_until_ready()
+        assert station.inspect_part(lost).score == pytest.approx(line.compute_distances(lost)[0])
 
 
 def test_lost_contributions_are_sent_again_after_the_retention_period(clientless_line, clusters):

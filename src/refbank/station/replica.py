@@ -144,6 +144,10 @@ class StationReplica:
         status = self._status
         return status if self.get_scorer() else dataclasses.replace(status, version=0)
 
+    def get_manifest(self) -> Manifest | None:
+        current = self._subscriber.current
+        return current.manifest if current and self.get_scorer() else None
+
     def confirm_head(self, digest: str, confirmed_at: float) -> None:
         """Record that the station has read this head from a quorum by itself."""
         self._loop.call_soon_threadsafe(self._record_confirmation, digest, confirmed_at)

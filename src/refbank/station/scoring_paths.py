@@ -13,6 +13,7 @@ import msgspec
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
+from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.scorer import BankScorer
 from refbank.station.floor import VersionFloor
@@ -138,6 +139,11 @@ class ScoringPaths:
 
     def has_usable_replica(self) -> bool:
         return self.get_status().version >= max(self._floor.version, 1)
+
+    def get_local_manifest(self) -> Manifest | None:
+        """Return the version that the next part is scored on, if that is on the replica."""
+        is_local = self.has_usable_replica() and self.select_paths().paths[0] == "local"
+        return self.replica.get_manifest() if self.replica and is_local else None
 
     def run_on_paths(
         self,

@@ -307,7 +307,7 @@ class Station:
             self._check_open()
             scorer = SyncScorer(self._paths, self._bank.client, self.part_type)
             bank = dataclasses.replace(self._get_bank(timeout_seconds), scorer=scorer)
-            receipts = self._synchronizer.sync_contributions(bank)
+            receipts = self._synchronizer.sync_contributions(bank, self._paths.get_local_manifest)
             properties = self._database.read_properties()
             if self._synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.

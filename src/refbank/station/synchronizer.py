@@ -4,14 +4,16 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import numpy as np
 
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.manifests import Manifest
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.database import Database, Properties
 from refbank.station.delivery import Delivery
@@ -64,7 +66,9 @@ class Synchronizer:
             self.last_error = error
             raise
 
-    def sync_contributions(self, bank: RemoteBank) -> list[Receipt]:
+    def sync_contributions(
+        self, bank: RemoteBank, get_local_manifest: Callable[[], Manifest | None]
+    ) -> list[Receipt]:
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
         delivery = Delivery(database, reference_set, bank, started_at)
@@ -86,6 +90,8 @@ class Synchronizer:
                 score_uncovered(database, reference_set, bank, head, self._exclude_held(array_ids))
         # An overloaded cluster would only get more work from an unfiltered summary.
         if has_budget and not isinstance(self.last_error, OverloadedError):
+            if self.last_error is not None and (manifest := get_local_manifest()):
+                self._filter_offline(bank, manifest, self._exclude_held(array_ids))
             self._summarize_patches(
                 self._exclude_held(array_ids), available_count, delivery.min_sequence
             )
@@ -93,6 +99,16 @@ class Synchronizer:
             with self._record_errors():
                 delivery.send_entries()
         return delivery.receipts
+
+    def _filter_offline(self, bank: RemoteBank, manifest: Manifest, array_ids: list[int]) -> None:
+        """Score on the replica. The next recheck sees every removal after `checked_version`."""
+        properties = self._database.read_properties()
+        is_own = get_cluster_id(properties.cluster) == get_cluster_id(self._binding.identity)
+        floor_version = (bank.client.get_floor(bank.part_type) or (0, ""))[0]
+        is_current = manifest.version >= max(properties.checked_version, floor_version)
+        if is_own and is_current and properties.filter_threshold > 0 and manifest.row_count > 0:
+            with suppress(UnavailableError):
+                score_uncovered(self._database, self._reference_set, bank, manifest, array_ids)
 
     def _exclude_held(self, array_ids: list[int]) -> list[int]:
         """The rest of a held upload's batches waits too, or it would get later summaries held."""

@@ -137,7 +137,8 @@ class Subscriber:
 
     async def read_served_digest(self) -> str | None:
         served = await asyncio.to_thread(read_checked_file, self._served_path)
-        return None if served is None else served.decode()
+        self._saved_digest = (served or b"").decode()  # Serving it again needs no disk space.
+        return self._saved_digest or None
 
     def unload_all_versions(self) -> None:
         self.current, self._versions = None, {}

@@ -10,6 +10,7 @@ from contextlib import aclosing
 from dataclasses import dataclass
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import PartType
 from refbank.protocol.transport import Transport
 from refbank.storage.blobs import BlobStore
@@ -106,6 +107,7 @@ class Download:
             self.written_bytes = start
             try:
                 await self._write_chunks(remote, (read_chunks or remote.read_chunks)(start))
+                trigger_failpoint("download-before-commit")
                 if await asyncio.to_thread(self.partial.commit):
                     return
             except (WrongBytesError, InvalidInputError):  # or the file is longer than the blob

@@ -13,6 +13,7 @@ from refbank.testing.faults import (
     metadata_faults,
     network_faults,
     process_faults,
+    replica_faults,
     retraction_faults,
     review_faults,
     station_faults,
@@ -95,11 +96,32 @@ _MOUNTED_DISK_FAULTS: list[Fault] = [
     station_faults.cut_station_power,
     membership_faults.fill_plant_disks,
 ]
+_LINE_FAULTS: list[Fault] = [
+    replica_faults.kill_line_at_each_update_step,
+    replica_faults.lose_sharing_station,
+    replica_faults.compact_under_line,
+    replica_faults.kill_all_under_line,
+    replica_faults.switch_scoring_modes,
+    replica_faults.corrupt_running_replicas,
+    replica_faults.corrupt_stopped_replicas,
+    replica_faults.delete_replica_directories,
+    replica_faults.restore_line_disk,
+    replica_faults.revoke_line_credential,
+    replica_faults.kill_line_plant_nodes,
+    replica_faults.serve_wrong_bytes_to_line,
+    replica_faults.restore_cluster_under_line,
+]
+_LINE_DISK_FAULTS: list[Fault] = [
+    replica_faults.cut_line_power_at_each_update_step,
+    replica_faults.fill_line_disk,
+    replica_faults.block_line_disk,
+]
 
 
 def list_faults(options: RunOptions) -> dict[str, Fault]:
     """Return the faults that a run with `options` can inject on this machine."""
     has_etcd = options.metadata == "etcd"
+    has_line = options.previous_release is None  # Release 0.2.0 serves no replicas.
     groups: list[tuple[list[Fault], bool]] = [
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], options.previous_release is None),
@@ -108,9 +130,14 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         (_NETWORK_FAULTS, options.is_sandboxed),
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
         (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
+        (_LINE_FAULTS, has_line),
+        ([replica_faults.retract_while_line_is_cut_off], has_line and options.is_sandboxed),
+        (_LINE_DISK_FAULTS, has_line and options.is_sandboxed and can_mount_disks()),
         ([process_faults.jump_clocks], process_faults.FAKETIME_LIBRARY is not None),
     ]
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
+    if has_line:
+        faults |= replica_faults.list_faults_under_line(faults)
     for failpoint in list_failpoints():
         if has_etcd or not failpoint.is_in_rejoin:
             for action in ("kill", "stop"):

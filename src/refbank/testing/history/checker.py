@@ -11,6 +11,7 @@ from refbank.testing.history import (
     ledger_checks,
     restore_checks,
     review_checks,
+    verdict_checks,
     version_checks,
 )
 from refbank.testing.history.events import (
@@ -21,6 +22,7 @@ from refbank.testing.history.events import (
     PartTypeEvent,
     QuorumChange,
     Score,
+    Verdict,
 )
 from refbank.testing.history.model import InconsistentSnapshotError, PartTypeHistory, Violation
 from refbank.testing.history.neighbors import find_neighbors
@@ -40,6 +42,7 @@ class Report:
     score_count: int = 0
     acknowledged_write_count: int = 0  # distinct contributions and retractions
     review_counts: dict[str, int] = field(default_factory=dict)  # held, approved and rejected
+    verdict_counts: dict[str, int] = field(default_factory=dict)  # of the line PC
     max_greedy_ratio: float = 0.0
     max_publication_delay_seconds: float = 0.0
 
@@ -119,6 +122,7 @@ def check_history(
         violations = [
             *version_checks.check_monotonicity(history),
             *restore_checks.check_restores(history),
+            *verdict_checks.check_verdicts(history),
         ]
         for period in restore_checks.split_periods(part_type_events):
             violations += _check_period(period, quorum_changes, publication_limit_seconds, report)
@@ -126,6 +130,8 @@ def check_history(
             Violation(violation.promise, f"part_type={part_type}: {violation.description}")
             for violation in violations
         ]
+    verdicts = [event for event in events if isinstance(event, Verdict)]
+    report.verdict_counts = verdict_checks.count_verdicts(verdicts)
     if report.score_count == 0:
         report.violations.append(Violation("history", "the history has no score to check"))
     return report

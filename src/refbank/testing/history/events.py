@@ -123,6 +123,38 @@ class Score(_Event, frozen=True, kw_only=True):
     excluded_ids: bytes | None = None  # for each patch, the one or two vector IDs that it ignores
 
 
+class Verdict(_Event, frozen=True, kw_only=True):
+    """The result of `inspect_part`, at a station that is calibrated on `HeldOutParts`."""
+
+    part_type: str
+    station_id: str
+    process_id: int
+    started_at: float
+    outcome: str
+    reason: str | None = None
+    score: Score | None = None
+    threshold: float | None = None
+    scoring: str | None = None
+    seconds_since_confirmation: float | None = None
+
+
+class HeldOutParts(_Event, frozen=True, kw_only=True):
+    """A verdict's threshold is the `rank`-th largest score of `parts` on its version, or capped."""
+
+    part_type: str
+    parts: bytes  # (part, patch, dimension)
+    rank: int
+    max_increase: float
+
+
+class ReplicaLoss(_Event, frozen=True, kw_only=True):
+    """Since `started_at`, the test has taken the use of its replica from a station."""
+
+    part_type: str
+    station_id: str
+    started_at: float
+
+
 class Refusal(_Event, frozen=True, kw_only=True):
     """A score request that ended with UnavailableError; for diagnosis only."""
 
@@ -222,6 +254,9 @@ PartTypeEvent = (
     | RetractionCall
     | Publication
     | Score
+    | Verdict
+    | HeldOutParts
+    | ReplicaLoss
     | Refusal
     | ManifestRead
     | Snapshot

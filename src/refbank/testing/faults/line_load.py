@@ -1,0 +1,120 @@
+"""A process with one station that only inspects, and records each verdict. It runs until killed."""
+
+from __future__ import annotations
+
+import logging
+import os
+import sys
+import threading
+import time
+import traceback
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from refbank.client.sync_client import Client
+from refbank.errors import RefbankError
+from refbank.station import Station
+from refbank.station.replica_status import ScoringMode
+from refbank.testing.faults.part_types import COLOCATED
+from refbank.testing.history import HistoryWriter, events
+
+DEFECT = np.full((1, COLOCATED.dimension), 10.0, np.float32)  # in some parts, and some versions
+# So few parts and patches that a station's sample holds all, and its threshold is always exact.
+HELD_OUT_PARTS = COLOCATED.sample_vectors(np.random.default_rng(0), 36).reshape(9, 4, -1)
+FALSE_REJECT_RATE, THRESHOLD_RANK = 0.3, 3
+MAX_THRESHOLD_INCREASE = 1.0
+_INSPECTING_THREAD_COUNT = 2
+_MEAN_INTERVAL_SECONDS = 0.15
+
+logger = logging.getLogger(__name__)
+
+
+class LineConfig(msgspec.Struct, frozen=True, kw_only=True):
+    endpoints: list[str]
+    token: str
+    ca_certificate: str | None
+    site: str | None
+    station_id: str
+    scoring: ScoringMode
+    state_directory: str
+    history_directory: str
+    last_verdict_path: str
+
+
+def _inspect_part(station: Station, rng: np.random.Generator) -> events.Verdict:
+    patches = COLOCATED.sample_vectors(rng, rng.choice([4, 4, 40]))
+    if rng.random() < 0.2:
+        patches[0] = DEFECT
+    top_count, started_at = None if rng.random() < 0.7 else 2, time.monotonic()
+    verdict, score = station.inspect_part(patches, top_count=top_count), None
+    if verdict.version and verdict.distances is not None and verdict.vector_ids is not None:
+        score = events.Score(
+            part_type=station.part_type,
+            session=station.station_id,  # outlives restarts, disks and scoring modes
+            started_at=started_at,
+            patches=events.pack_array(patches),
+            version=verdict.version,
+            distances=events.pack_array(verdict.distances),
+            vector_ids=events.pack_array(verdict.vector_ids),
+            top_count=top_count,
+        )
+    return events.Verdict(
+        part_type=station.part_type,
+        station_id=station.station_id,
+        process_id=os.getpid(),
+        started_at=started_at,
+        outcome=verdict.outcome,
+        reason=verdict.reason,
+        score=score,
+        threshold=verdict.threshold,
+        scoring=verdict.scoring,
+        seconds_since_confirmation=verdict.seconds_since_confirmation,
+    )
+
+
+def _inspect_forever(station: Station, history: HistoryWriter, last_verdict_path: Path) -> None:
+    rng = np.random.default_rng()
+    temporary_path = last_verdict_path.with_suffix(f".{threading.get_ident()}")
+    while True:
+        time.sleep(rng.uniform(0, 2 * _MEAN_INTERVAL_SECONDS))
+        try:
+            history.record_event(verdict := _inspect_part(station, rng))
+            temporary_path.write_bytes(msgspec.json.encode(verdict))
+            temporary_path.replace(last_verdict_path)
+        except Exception:
+            history.record_event(
+                events.Failure(promise="errors", description=traceback.format_exc())
+            )
+
+
+def run_line(config: LineConfig) -> None:
+    history = HistoryWriter(Path(config.history_directory), config.station_id)
+    client = Client(
+        config.endpoints, config.token, ca_certificate=config.ca_certificate, site=config.site
+    )
+    station = Station(
+        client,
+        COLOCATED.name,
+        station_id=config.station_id,
+        state_directory=config.state_directory,
+        scoring=config.scoring,
+        thread_count=2,
+        max_threshold_increase=MAX_THRESHOLD_INCREASE,
+    )
+    for _ in range(_INSPECTING_THREAD_COUNT):
+        arguments = (station, history, Path(config.last_verdict_path))
+        threading.Thread(target=_inspect_forever, args=arguments, daemon=True).start()
+    while station.get_state().calibration is None:
+        try:
+            station.calibrate_threshold(HELD_OUT_PARTS, FALSE_REJECT_RATE)
+        except (RefbankError, OSError) as error:
+            logger.warning("the calibration failed: %r", error)
+            time.sleep(1.0)
+    threading.Event().wait()
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(name)s %(message)s")
+    run_line(msgspec.json.decode(sys.stdin.buffer.read(), type=LineConfig))

@@ -53,6 +53,9 @@ def print_site(site, runs, records, versions):
         f"    changes {changed_bytes / 1e6:.0f} MB; "
         f"stations received {received:.0f} MB, sent {sent:.0f} MB"
     )
+    cpu_seconds = np.mean([run["rows"][-1, CPU] - run["rows"][0, CPU] for run in runs])
+    peak_ratio = rows[:, MEMORY].max() / (4 * DIMENSION * versions[-1]["row_count"])
+    print(f"    a station's CPU {cpu_seconds:.0f} s, peak memory over the rows {peak_ratio:.2f}")
     samples = [s for s in records["node"] if s["site"] == site and start <= s["at"] <= end]
     if samples:
         node_bytes = samples[-1]["network_bytes"][0] - samples[0]["network_bytes"][0]

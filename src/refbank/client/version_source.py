@@ -251,7 +251,9 @@ class ClusterVersionSource:
         while True:
             written_bytes = download.written_bytes
             try:
-                await retry_while_pending(lambda: download.fetch_blob(remote))
+                await retry_while_pending(
+                    lambda: self._reconstructor.fetch_blob(download, remote, is_nearby=True)
+                )
                 self._failing_since.pop(url, None)
                 return
             except UnavailableError as error:

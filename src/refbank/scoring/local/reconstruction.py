@@ -93,12 +93,16 @@ class Reconstructor:
         self._blobs, self._fetch_blobs, self._thread_count = blobs, fetch_blobs, thread_count
         self._rebuild_lock, self._rebuilds_after = asyncio.Lock(), 0.0
 
-    async def fetch_blob(self, download: Download, remote: RemoteBlob) -> None:
-        """Like `download.fetch_blob`."""
+    async def fetch_blob(
+        self, download: Download, remote: RemoteBlob, *, is_nearby: bool = False
+    ) -> None:
+        """Like `download.fetch_blob`. From a node that `is_nearby`, only a base is worth making."""
         prefix = await remote.read_bytes(0, HEADER_BYTES)
         if len(prefix) == remote.size and download.written_bytes == 0:
             return await download.fetch_blob(remote, functools.partial(_yield_rest, prefix))
         if (segment := _parse_segment(prefix, remote.size)) is None:
+            return await download.fetch_blob(remote)
+        if is_nearby and segment.kind != BASE_KIND:
             return await download.fetch_blob(remote)
         kinds = [DELTA_KIND]
         if segment.kind == BASE_KIND:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
 import re
 import time
 from collections.abc import Callable
@@ -41,6 +40,15 @@ def parse_range(header: str, size: int) -> tuple[int, int]:
             f"Range={header!r:.80}; expected bytes=FIRST- or bytes=FIRST-LAST within {size} bytes"
         )
     return start, stop
+
+
+async def _wait_for_byte(archive: Archive, download: Download, offset: int) -> None:
+    """Return once the byte has arrived, the download has ended, or the wait has timed out."""
+    downloads = archive.fetcher.downloads
+    await archive.fetcher.progress.wait_until(
+        lambda: download.written_bytes > offset or downloads.get(download.digest) is not download,
+        _UPSTREAM_TIMEOUT_SECONDS,
+    )
 
 
 class BlobSender:
@@ -94,6 +102,10 @@ class BlobSender:
             await asyncio.to_thread(record_request, archive.store.blobs)
         size, download = await self._open_blob(archive, digest)
         start, stop = parse_range(request.headers.get("Range", "bytes=0-"), size)
+        if download is not None:
+            await _wait_for_byte(archive, download, start)
+            if download.written_bytes <= start and digest in archive.fetcher.downloads:
+                raise OverloadedError(f"this node is still fetching byte {start} of blob {digest}")
         response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
         response.content_length = stop - start
         if "Range" in request.headers:
@@ -124,17 +136,10 @@ class BlobSender:
         file = PartialBlob(archive.store.blobs, digest)
         restart_count = download.restart_count if download else 0
 
-        def has_changed(download: Download, position: int) -> bool:
-            has_ended = archive.fetcher.downloads.get(digest) is not download
-            return has_ended or download.written_bytes > position
-
         while remaining:
             length = min(len(remaining), _READ_BYTES)
             if download is not None:
-                await archive.fetcher.progress.wait_until(
-                    functools.partial(has_changed, download, remaining.start),
-                    _UPSTREAM_TIMEOUT_SECONDS,
-                )
+                await _wait_for_byte(archive, download, remaining.start)
                 length = max(min(length, download.written_bytes - remaining.start), 0)
             async with asyncio.timeout(_RECEIVER_TIMEOUT_SECONDS):
                 content = await asyncio.to_thread(file.read_bytes, remaining.start, length)

@@ -8,6 +8,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from blake3 import blake3
 
+from refbank.banks.local_rows import HEADER_BYTES
 from refbank.banks.shards import build_base, write_base, write_delta
 from refbank.client import version_source
 from refbank.errors import UnavailableError
@@ -88,7 +89,7 @@ async def test_a_transfer_resumes_after_a_cut_and_a_restart(blobs):
     async with open_source(blobs, plant=(second := MockNode())) as source:
         await source.fetch_blobs([DIGEST])
     assert blobs.read(DIGEST) == CONTENT
-    assert second.sent_bytes == len(CONTENT) - kept_bytes + 1
+    assert second.sent_bytes == HEADER_BYTES + len(CONTENT) - kept_bytes + 1
     assert [path.name for path in blobs.directory.iterdir()] == [DIGEST]
 
 

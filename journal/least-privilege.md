@@ -37,6 +37,9 @@ scoring-only node receives or sends something showed five more ways to the same 
 - Signed heads seemed to settle what a plant's node can do to a replica. But an unsigned 401 or 404
   from it made the station delete the replica, and so would a node of 0.2.0 that cannot read the new
   token. A refusal now needs a majority of the endpoints.
+- A node's own token could never be refused before, so nothing handled it. The fault campaign showed a
+  removed scoring node passing the 401 for its own credential on to stations, which do not retry that.
+  Such a refusal now counts as an unreachable peer, and a node that knows it is revoked is not ready.
 
 ## Cost
 

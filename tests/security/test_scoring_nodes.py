@@ -1,16 +1,23 @@
 """What a real cluster refuses to the credential of a scoring-only node, and to a scoring token."""
 
+import asyncio
 import contextlib
 import re
 import ssl
+from http.client import HTTPConnection
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+from urllib.parse import urlsplit
 
 import msgspec
+import numpy as np
 import pytest
 from aiohttp import test_utils, web
 
 from refbank import AsyncClient, Client, errors
 from refbank.deployment.topology import NodeSpec
-from refbank.protocol.credentials import derive_scoring_token, issue_credential
+from refbank.protocol.call_options import CallOptions
+from refbank.protocol.credentials import create_credential, derive_scoring_token, issue_credential
 from refbank.protocol.heads import HeadStatement, sign_head
 from refbank.protocol.identity import (
     CLUSTER_HEADER,
@@ -20,21 +27,26 @@ from refbank.protocol.identity import (
     encode_identity,
     sign_lineage,
 )
+from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.node_tokens import Audience
 from refbank.protocol.replication import HeadResponse
+from refbank.protocol.scores import ScoreQuery, ShardReply, ShardRequest
 from refbank.protocol.signatures import SigningKey
 from refbank.protocol.transport import Transport
+from refbank.scoring.remote.fan_out import request_shard_scores
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.authorization import SCORER_CALLS
 from refbank.server.api.error_responses import create_error_response
-from refbank.server.cluster.catalog import CatalogUpdate
+from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat, NodeState
 from refbank.server.config import read_node_config
 from refbank.server.identity.label import load_identity
+from refbank.server.identity.survey import create_node_transport
 from refbank.server.node import Node
 from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient
 from refbank.testing import LocalCluster
+from refbank.testing.faults.audit import wait_until_resolved
 
 STORAGE_INDEX, PLANT_INDEX = 0, 1
 
@@ -312,3 +324,67 @@ async def test_removal_revokes_its_credential(shared_cluster, admin_client):
             await send_request(shared_cluster.endpoints[0], headers, "GET", "/internal/catalog")
         with pytest.raises(errors.ConflictError, match="another node_id"):
             client.add_member(member)
+    wait_until_resolved("the removal", lambda: list_ready_urls([member.url]))
+
+
+def list_ready_urls(urls):
+    def is_ready(url):
+        with contextlib.closing(HTTPConnection(urlsplit(url).netloc, timeout=60)) as connection:
+            connection.request("GET", "/health")
+            return connection.getresponse().status == 200
+
+    return list(filter(is_ready, urls))
+
+
+def test_node_that_missed_its_removal_makes_clients_fail_over(tmp_path, create_rows):
+    nodes, rows = [NodeSpec(), NodeSpec(storage=False, site="plant")], create_rows(20, 0)
+    with LocalCluster(tmp_path, nodes=nodes) as cluster:
+        with Client(cluster.endpoints[:1], cluster.admin_token) as admin:
+            admin.create_part_type("door", 16, 100)
+            admin.wait_until_published(
+                admin.submit_contribution("door", rows, station_id="s1", sequence=1)
+            )
+            cluster.wait_until_ready()
+            cluster.stop_node(1)
+            admin.remove_member("node-1")
+        cluster.start_node(1)
+        cluster.wait_until_ready([1])
+        config = read_node_config(cluster.get_config_path(1))
+
+        async def call_with_revoked_credential():
+            transport = create_node_transport(config, Catalog(tmp_path / "absent", config.members))
+            url = cluster.endpoints[0]
+            with pytest.raises(errors.UnavailableError, match="revoked"):
+                await transport.request_bytes(url, "GET", "/internal/catalog", timeout_seconds=60)
+            with pytest.raises(errors.UnavailableError, match="revoked"):
+                await transport.exchange_frames(url, "/v1/shard-scores", b"", ())
+            with pytest.raises(errors.AuthenticationError):  # A caller's own refusal reaches it.
+                headers = {"Authorization": "Bearer invalid"}
+                await transport.request_bytes(
+                    url, "GET", "/v1/status", headers=headers, timeout_seconds=60
+                )
+            await transport.close()
+
+        asyncio.run(call_with_revoked_credential())
+        for _ in range(5):  # Each client picks its first endpoint at random.
+            assert (
+                cluster.create_client()
+                .score_patches("door", rows, timeout_seconds=120)
+                .distances.max()
+                == 0
+            )
+
+
+async def test_gateway_does_not_pass_on_the_refusal_of_its_frame():
+    refusal = ShardReply(error=ErrorResponse(code="authentication", message="revoked"))
+    frame = SimpleNamespace(header=msgspec.json.encode(refusal))
+    transport = SimpleNamespace(exchange_frames=AsyncMock(return_value=frame))
+    request = ShardRequest(part_type="door", shards=(0,), query=ScoreQuery(), patch_count=1)
+    for caller, error_type in (
+        (None, errors.AuthenticationError),
+        (create_credential("station", "s1"), errors.UnavailableError),
+    ):
+        with pytest.raises(error_type):
+            await request_shard_scores(
+                transport, "url", request, np.ones((1, 4), "f4"), options=CallOptions(caller=caller)
+            )

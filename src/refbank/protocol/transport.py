@@ -125,6 +125,11 @@ def create_error(response: ErrorResponse) -> errors.RefbankError:
     return _ERROR_TYPES.get(response.code, errors.UnavailableError)(response.message)
 
 
+def create_node_refusal(url: str, message: str) -> NodeUnreachableError:
+    """The node's caller must fail over, not conclude that its own token is invalid."""
+    return NodeUnreachableError(f"{url} refused this node's credential: {message}")
+
+
 async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
     if response.status < 300:
         return
@@ -157,8 +162,14 @@ class Transport:
         ca_certificate: Path | str | None = None,
         guard: ClusterGuard | None = None,
         public_key: str | None = None,
+        *,
+        is_node: bool = False,
     ) -> None:
-        """With `public_key`, a response that claims a restore without its signature is refused."""
+        """With `public_key`, a response that claims a restore without its signature is refused.
+
+        With `is_node`, a refusal of this transport's own token is a NodeUnreachableError.
+        """
+        self._is_node = is_node
         self._guard, self._public_key = guard, public_key
         self._token = token
         self._ssl: ssl.SSLContext | bool = (
@@ -177,7 +188,9 @@ class Transport:
             headers[CLUSTER_ID_HEADER] = cluster_id
         return headers
 
-    async def _check_response(self, url: str, response: aiohttp.ClientResponse) -> None:
+    async def _check_response(
+        self, url: str, response: aiohttp.ClientResponse, *, is_forwarded: bool = False
+    ) -> None:
         observed = read_cluster_header(response.headers)
         key = self._public_key
         if key and observed and not verify_lineage(key, response.headers[CLUSTER_HEADER]):
@@ -187,7 +200,12 @@ class Transport:
         # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.
         if self._guard is not None and (observed is not None or response.status < 500):
             self._guard.check_node(url, observed)
-        await _raise_for_status(url, response)
+        try:
+            await _raise_for_status(url, response)
+        except errors.AuthenticationError as error:
+            if self._is_node and not is_forwarded:
+                raise create_node_refusal(url, str(error)) from error
+            raise
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
@@ -236,7 +254,9 @@ class Transport:
                     allow_redirects=False,
                 ) as response,
             ):
-                await self._check_response(url, response)
+                await self._check_response(
+                    url, response, is_forwarded="Authorization" in (headers or {})
+                )
                 yield response
 
     async def request_bytes(self, url: str, method: str, path: str, **options: Any) -> bytes:

@@ -142,7 +142,9 @@ class Node:
     @property
     def is_ready(self) -> bool:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
-        if self.identity.is_outvoted:
+        # A removed node gets no further heads, so it would serve old versions forever.
+        is_revoked = self.keyring.credential.credential_id in self.catalog.revoked_ids
+        if self.identity.is_outvoted or is_revoked:
             return False
         is_current = self.rejoin is None or self.rejoin.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round

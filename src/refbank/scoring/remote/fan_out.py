@@ -7,7 +7,7 @@ import asyncio
 import msgspec
 import numpy as np
 
-from refbank.errors import UnavailableError
+from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.failover import NodeHealth
 from refbank.protocol.manifests import Manifest, decode_manifest
@@ -20,7 +20,7 @@ from refbank.protocol.scores import (
     ShardReply,
     ShardRequest,
 )
-from refbank.protocol.transport import Transport, create_error
+from refbank.protocol.transport import Transport, create_error, create_node_refusal
 from refbank.scoring.remote.replicas import Replicas, RouteSource, Shards
 from refbank.scoring.remote.rounds import Rounds
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -44,6 +44,9 @@ async def request_shard_scores(
     frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body)
     reply = msgspec.json.decode(frame.header, type=ShardReply)
     if reply.error is not None:
+        # Only a gateway names a caller, and it sends its own credential.
+        if options.caller is not None and reply.error.code == AuthenticationError.code:
+            raise create_node_refusal(url, reply.error.message)
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
     result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))

@@ -46,7 +46,7 @@ def create_transport(
         node_id = catalog.node_ids_by_url.get(url) or initial_ids.get(url, "")
         return keyring.create_headers(Audience(node_id, url))
 
-    return Transport(create_headers, config.ca_certificate, guard)
+    return Transport(create_headers, config.ca_certificate, guard, is_node=True)
 
 
 def create_node_transport(config: NodeConfig, catalog: Catalog) -> Transport:

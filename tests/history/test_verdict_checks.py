@@ -63,7 +63,6 @@ def test_replica_may_lag_behind_the_head(line):
 
 def test_replica_may_use_a_version_that_a_restore_lost(line):
     line.restore_backup(2, 4)
-    line.submit_contribution()
     line.publish_version()
     line.judge_part(3)
     assert check_history(line.events).violations == []

@@ -67,7 +67,10 @@ class HealthyStations:
             self.expected[name] = [admin.score_patches(name, p).distances for p in self.parts[name]]
 
     async def run_period(self, seconds, latencies):
-        """Append each call's milliseconds, or infinity for a refusal, by part type or "upload"."""
+        """Append each call's milliseconds, or infinity for a refusal, by part type or "upload".
+
+        Return the share of a core that these stations used. Near 1, they delay each other.
+        """
 
         async def time_call(kind, scheduled_at, call):
             await asyncio.sleep(scheduled_at - time.monotonic())
@@ -97,7 +100,9 @@ class HealthyStations:
                 call = create_inspection(name, client, self.rng.integers(PART_COUNT))
                 calls.append(time_call(name, start + offsets[index // self.line_size], call))
         calls += [time_call("upload", started_at + s, resend_upload) for s in range(int(seconds))]
+        cpu_seconds = time.process_time()
         await asyncio.gather(*calls)
+        return (time.process_time() - cpu_seconds) / seconds
 
     async def wait_until_recovered(self):
         """Abandoned searches can outlast a fault, and would raise the undisturbed latency."""
@@ -158,7 +163,8 @@ async def measure_faults(cluster, admin, mixtures, options, faulty_cores):
             await healthy.wait_until_recovered()
             await healthy.run_period(options.period_seconds, quiet)
             with inject_fault(name, station, faulty_cores, outcomes):
-                await healthy.run_period(options.period_seconds, disturbed)
+                cpu_share = await healthy.run_period(options.period_seconds, disturbed)
+        print(f"{name:12} the healthy stations' process used {cpu_share:.0%} of its core")
         passed &= report_fault(name, quiet, disturbed, outcomes)
     for _, client in healthy.stations:
         await client.close()

@@ -53,8 +53,15 @@ class SimulatedNode:
             for interval_seconds, *arguments in sources:
                 if step % round(interval_seconds / STEP_SECONDS) == 0:
                     self.submit_search(*arguments)
+            expected = assign_threads(
+                self.queue.started,
+                self.queue.waiting,
+                self.queue.thread_count,
+                reserves_thread=self.queue.create_forecast(HEALTHY, 0.0, self.now).reserves_thread,
+            )
             self.queue.schedule_slices(self.now)
             running = [search for search in self.queue.started if not search.is_paused]
+            assert set(running) == set(expected)
             assert len(running) <= self.queue.thread_count
             for search in running:
                 self.used_seconds[search.flow] += STEP_SECONDS

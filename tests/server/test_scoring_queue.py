@@ -138,3 +138,13 @@ def test_split_paused_and_cancelled_searches_leave_the_others_exact(
     assert len(results) >= 6
     for result in results:
         np.testing.assert_array_equal(result[:2], expected)
+
+
+async def test_excessive_searches_are_not_in_the_utilization_that_clients_see(indexes):
+    scoring = executor.ScoringExecutor(2)
+    await scoring.search_patches(FLOW, indexes, PATCHES, None, None)
+    share = scoring.ordinary_utilization.get_share()
+    flow = Flow("faulty", "background", "a")
+    await scoring.search_patches(flow, indexes, np.tile(PATCHES, (20, 1)), None, None)
+    assert 0 < scoring.ordinary_utilization.get_share() <= share
+    assert scoring.ordinary_utilization.get_share() < scoring.get_utilization()

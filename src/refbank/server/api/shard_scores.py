@@ -269,7 +269,7 @@ class _Session:
         reply = ShardReply(
             version=result.version,
             digest=result.digest,
-            utilization=self._scoring.executor.get_utilization(),
+            utilization=self._scoring.executor.ordinary_utilization.get_share(),
             seconds=time.perf_counter() - started_at,
         )
         return reply, [result.distances.tobytes(), result.vector_ids.tobytes()]

@@ -26,6 +26,21 @@ _REFUSAL_DELAY_SECONDS = 0.1
 _UTILIZATION_WINDOW_SECONDS = 1.0
 
 
+class Utilization:
+    """The recent share of thread time that some searches used."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._thread_count, self._share, self._updated_at = thread_count, 0.0, -math.inf
+
+    def get_share(self) -> float:
+        age_seconds = time.monotonic() - self._updated_at
+        return self._share * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
+
+    def record_search(self, thread_seconds: float) -> None:
+        share = thread_seconds / (self._thread_count * _UTILIZATION_WINDOW_SECONDS)
+        self._share, self._updated_at = self.get_share() + share, time.monotonic()
+
+
 class ScoringExecutor:
     """Use it from the event loop only."""
 
@@ -33,12 +48,14 @@ class ScoringExecutor:
         self.thread_count, self._backend = thread_count, backend
         self._pool, self._costs = SearchPool(thread_count), CostEstimates()
         self._last_estimates: dict[Flow, float] = {}  # a probe does not describe its search
-        self._utilization, self._utilization_at = 0.0, time.monotonic()
+        # Clients choose replicas by the first. Excessive searches yield to a part, and counting
+        # them would send every station to whichever node a flood loads least.
+        self.ordinary_utilization = Utilization(thread_count)
+        self._excessive_utilization = Utilization(thread_count)
 
     def get_utilization(self) -> float:
-        """Return the recent share of thread time that searches used."""
-        age_seconds = time.monotonic() - self._utilization_at
-        return self._utilization * math.exp(-age_seconds / _UTILIZATION_WINDOW_SECONDS)
+        """Return the recent share of thread time that all searches used."""
+        return self.ordinary_utilization.get_share() + self._excessive_utilization.get_share()
 
     async def measure_backlog(self, flow: Flow, request_count: int) -> ProbeReply:
         """Return what the next search of `flow` would meet.
@@ -122,7 +139,8 @@ class ScoringExecutor:
             # The time of a cancelled search is a lower bound.
             if count and seconds > (0.0 if is_complete else estimated_seconds):
                 self._costs.record_sample(workload, credential_id, seconds / count)
-            share = seconds / (self.thread_count * _UTILIZATION_WINDOW_SECONDS)
-            self._utilization = self.get_utilization() + share
-            self._utilization_at = time.monotonic()
+            if search.is_excessive:
+                self._excessive_utilization.record_search(seconds)
+            else:
+                self.ordinary_utilization.record_search(seconds)
         return distances, vector_ids, seconds

@@ -277,14 +277,32 @@ class SearchQueue(Generic[S]):
                     for load in self._list_loads(search.flow):
                         load.pending_seconds += overrun_seconds
 
+    def _list_plain_starts(self) -> list[S] | None:
+        """Return what `assign_threads` would start, if it would split, pause and reserve nothing.
+
+        That is the usual case, and the general one takes several times as long.
+        """
+        latest_rank = self.waiting[0].virtual_start if self.waiting else math.inf
+        for search in self.started:
+            is_running_whole = search.started_count == 1 and not search.queued_count
+            if search.is_paused or not (is_running_whole and search.may_use_last_thread):
+                return None
+            if search.rank - _PREEMPTION_SECONDS > latest_rank:
+                return None
+        starts = self.waiting[: self.thread_count - len(self.started)]
+        for search in starts:
+            if not search.may_use_last_thread:
+                return None
+        return starts
+
     def schedule_slices(self, now: float) -> list[S]:
         """Update `is_paused` of the started searches; return a search for each slice to start."""
-        # Most parts meet an idle node, and the general case would double their scheduling time.
-        if not self.started and len(self.waiting) <= 1:
-            self.started, self.waiting, self._waiting_seconds = self.waiting, [], 0.0
-            for search in self.started:
+        if (starts := self._list_plain_starts()) is not None:
+            for search in starts:
+                self._remove_waiting(search)
                 search.started_count, search.queued_count = 1, 0
-            return list(self.started)
+            self.started += starts
+            return starts
         assigned = assign_threads(
             self.started,
             self.waiting,

@@ -151,8 +151,13 @@ class Benchmark:
         self.process = psutil.Process(self.station.submit(open_station, *arguments).result())
 
     def measure_memory(self, head):
-        """Return the resident size, shared memory included, over that of the float32 rows."""
-        return round(self.process.memory_info().rss / (4 * DIMENSION * head.row_count), 3)
+        """Return the memory over that of the float32 rows. Shared memory counts in full."""
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        byte_count = sum(1024 * int(x.split()[1]) for x in lines if x[:7] in ("RssAnon", "RssFile"))
+        for line in Path(f"/proc/{self.process.pid}/maps").read_text().splitlines():
+            start, end = (int(address, 16) for address in line.split()[0].split("-"))
+            byte_count += (end - start) * ("memfd:refbank" in line)
+        return round(byte_count / (4 * DIMENSION * head.row_count), 3)
 
     def measure_start(self):
         head, started_at = self.wait_for_compaction(), time.perf_counter()

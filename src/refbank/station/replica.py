@@ -228,7 +228,10 @@ class StationReplica:
             await self._switch_version(manifest)
 
     async def _load_shards(self, manifest: Manifest) -> None:
-        load = self._subscriber.load_version(manifest.digest, range(len(manifest.shards)))
+        # Beside a serving version, one thread leaves the other cores to live parts.
+        thread_count = 1 if self._subscriber.current else self._thread_count
+        shards = range(len(manifest.shards))
+        load = self._subscriber.load_version(manifest.digest, shards, thread_count)
         await gather_or_cancel([load, run_at_low_priority(compile_kernels)])
 
     async def _switch_version(self, manifest: Manifest) -> None:

@@ -19,9 +19,10 @@ from blake3 import blake3
 from refbank.scoring.local.sharing import LOCK_POLL_SECONDS, HostRegistry
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
+if sys.platform == "linux":
+    from refbank.scoring.local.huge_pages import allocate_huge_pages, map_aligned
+
 MIN_SHARED_BYTES = 2**20
-_HUGE_PAGE_BYTES = 2**21
-_MADV_COLLAPSE = 25  # Linux 6.1; it gives shared memory huge pages, which it lacks by default
 
 
 def _is_intact(content: memoryview, digest: str) -> bool:
@@ -64,25 +65,22 @@ class SharedBlobStore(BlobStore):
             for process_id in {peer.process_id for peer in self._registry.list_peers()}:
                 with contextlib.suppress(OSError):
                     for path in list(Path(f"/proc/{process_id}/fd").iterdir()):
-                        with contextlib.suppress(OSError, ValueError):
+                        with contextlib.suppress(OSError):
                             if os.readlink(path) == f"/memfd:{name} (deleted)":
                                 with path.open("rb") as file:
-                                    memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-                                return memoryview(memory)[:size]
+                                    if os.fstat(file.fileno()).st_size == size:
+                                        return map_aligned(file.fileno(), size)
             return None
 
         def _create_memory(self, name: str, digest: str, size: int) -> memoryview:
             with open(os.memfd_create(name), "w+b") as file:
-                for chunk in self.read_chunks(digest):
-                    file.write(chunk)
-                file.truncate(size + -size % _HUGE_PAGE_BYTES)
-                memory = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-            # One page a call, because `madvise` holds the GIL.
-            with contextlib.suppress(OSError):
-                for start in range(0, len(memory), _HUGE_PAGE_BYTES):
-                    memory.madvise(_MADV_COLLAPSE, start, _HUGE_PAGE_BYTES)
-                    time.sleep(0)
-            return memoryview(memory)[:size]
+                file.truncate(size)
+                content = map_aligned(file.fileno(), size)
+                allocate_huge_pages(file.fileno(), content)
+                file.writelines(self.read_chunks(digest))
+                if file.tell() != size:
+                    raise OSError(f"blob {digest} was replaced while it was read")
+            return content
 
         def _read_shared(self, digest: str, size: int) -> memoryview | None:
             if not hasattr(os, "memfd_create"):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from refbank.banks.shards import LoadedShard, load_shard
 from refbank.banks.store import read_manifest
+from refbank.concurrency import gather_or_cancel
 from refbank.failpoints import trigger_failpoint
 from refbank.files import read_checked_file, write_checked_file
 from refbank.protocol.manifests import Manifest
@@ -80,7 +81,9 @@ class Subscriber:
         read = functools.partial(asyncio.to_thread, read_manifest, self.blobs, digest)
         return await run_with_blobs(read, self._source.fetch_blobs)
 
-    async def load_version(self, digest: str, shards: Collection[int]) -> LoadedVersion:
+    async def load_version(
+        self, digest: str, shards: Collection[int], thread_count: int = 1
+    ) -> LoadedVersion:
         """Load `shards` of a manifest, sharing the segments of versions that are loaded."""
         loaded = self._versions.get(digest)
         if loaded is not None and set(shards) <= loaded.shards.keys():
@@ -93,9 +96,14 @@ class Subscriber:
         async with self._load_lock:
             loaded = self._versions.get(digest) or LoadedVersion(manifest)
             trigger_failpoint("shard-before-load")
-            for shard in set(shards) - loaded.shards.keys():
-                load = functools.partial(self._load_shard, manifest, shard)
-                loaded.shards[shard] = await run_with_blobs(load, self._source.fetch_blobs)
+            remaining = iter(set(shards) - loaded.shards.keys())
+
+            async def load_remaining() -> None:
+                for shard in remaining:
+                    load = functools.partial(self._load_shard, manifest, shard)
+                    loaded.shards[shard] = await run_with_blobs(load, self._source.fetch_blobs)
+
+            await gather_or_cancel(load_remaining() for _ in range(thread_count))
             trigger_failpoint("shard-after-load")
             loaded.used_at = time.monotonic()
             self._versions[digest] = loaded

@@ -292,10 +292,12 @@ def search_indexes(
             excluded_ids = np.c_[excluded_row_ids]
             search.queries["excluded_row_id"] = excluded_ids.max(axis=1)
             search.queries["smaller_excluded_row_id"] = excluded_ids.min(axis=1)
-        if top_count is not None and top_count < count and sufficient_distance == 0:
+        if sufficient_distance > 0:
+            search.find_beyond(sufficient_distance)
+        elif top_count is not None and top_count < count:
             search.find_farthest(top_count)
         else:
-            search.find_nearest(sufficient_distance=sufficient_distance)
+            search.find_nearest()
         distances, row_ids = search.get_distances(), search.queries["row_id"].copy()
     else:
         distances, row_ids = np.full(count, np.inf), np.full(count, -1)

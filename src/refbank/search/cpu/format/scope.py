@@ -11,6 +11,7 @@ from refbank.search.cpu.build.strata import NormRange
 from refbank.search.cpu.format.homes import NO_HOMES
 from refbank.search.cpu.format.layout import SUBINDEX
 from refbank.search.cpu.format.subindex import Subindex, group_subindexes
+from refbank.search.cpu.query.samples import RowSample, draw_samples
 from refbank.search.cpu.query.ties import TiedRows
 from refbank.search.cpu.runtime.structs import Struct
 
@@ -40,6 +41,10 @@ class Scope:
     @cached_property
     def tied_rows(self) -> TiedRows:
         return TiedRows(self._segments)
+
+    @cached_property
+    def samples(self) -> list[RowSample]:
+        return draw_samples(self._segments)
 
 
 def get_scopes(subindexes: Sequence[Subindex]) -> list[Scope]:

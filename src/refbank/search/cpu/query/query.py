@@ -1,4 +1,4 @@
-"""Splits a search into kernel calls and threads, and implements the verdict mode."""
+"""Splits a search into kernel calls and threads, and implements the verdict and threshold modes."""
 
 from __future__ import annotations
 
@@ -15,6 +15,7 @@ from refbank.search.cpu.format.layout import SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices, sort_labels
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.query.cascade import create_schedule, search_batch
+from refbank.search.cpu.query.samples import SAMPLE_SIZES
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
 from refbank.search.cpu.query.workspace import (
     BATCH_QUERIES,
@@ -186,6 +187,25 @@ class Search:
             first_label += column_count
         order = sort_labels(labels)
         return np.array_split(order if selection is None else selection[order], batch_count)
+
+    def find_beyond(self, sufficient_distance: float) -> None:
+        """Make the nearest distances of at least `sufficient_distance` exact."""
+        scope, count = max(self._scopes, key=lambda scope: scope.row_count), len(self._patches)
+        # A sample misses most of many separate clusters, and their home cells are as fast.
+        has_many_homes = scope.homes.get_field("count") > SAMPLE_SIZES[0]
+        samples = [] if has_many_homes else scope.samples
+        selections = [np.empty(0, np.int64)]
+        for start in range(0, count, BATCH_QUERIES):
+            self._cancellation.raise_if_cancelled()
+            selection = np.arange(start, min(start + BATCH_QUERIES, count))
+            for sample in samples:
+                if len(selection):
+                    selection = sample.settle_queries(
+                        self._patches, self.queries, selection, sufficient_distance
+                    )
+            selections.append(selection)
+        if len(selection := np.concatenate(selections)):
+            self.find_nearest(selection, sufficient_distance=sufficient_distance)
 
     def find_farthest(self, top_count: int) -> None:
         """Make the `top_count` largest nearest distances exact.

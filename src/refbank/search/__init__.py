@@ -2,7 +2,7 @@
 
 from refbank.search.backend import SearchBackend
 from refbank.search.cpu.backend import CPU_BACKEND
-from refbank.search.cpu.index import ExactIndex, compile_kernels, search_indexes
+from refbank.search.cpu.index import ExactIndex, compile_kernels, prepare_indexes, search_indexes
 from refbank.search.cpu.runtime.cancellation import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.distances import compute_distance, compute_distances
 from refbank.search.cpu.self_check import KernelCheckError
@@ -17,5 +17,6 @@ __all__ = [
     "compile_kernels",
     "compute_distance",
     "compute_distances",
+    "prepare_indexes",
     "search_indexes",
 ]

@@ -34,6 +34,9 @@ class SearchBackend(Protocol):
     ) -> ExactIndex:
         """Return an index without `removed_row_ids` and then with the added rows."""
 
+    def prepare_indexes(self, indexes: Sequence[ExactIndex], *, thread_count: int = 1) -> None:
+        """Compute now what early searches of `indexes`, in this order, would otherwise wait for."""
+
     def search_indexes(
         self,
         indexes: Sequence[ExactIndex],

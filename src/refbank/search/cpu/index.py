@@ -307,6 +307,15 @@ def search_indexes(
     return distances, row_ids
 
 
+def prepare_indexes(indexes: Sequence[ExactIndex], *, thread_count: int = 1) -> None:
+    """Compute now what early searches of `indexes`, in this order, would otherwise wait for."""
+    if subindexes := [subindex for index in indexes for subindex in index._subindexes]:
+        check_kernels()
+        for scope in get_scopes(subindexes):
+            prepare_homes(scope, thread_count)
+            _ = scope.samples
+
+
 def compile_kernels() -> None:
     """Compile every kernel or load it from the cache. Raise `KernelCheckError` if any is wrong."""
     check_kernels()

@@ -204,7 +204,9 @@ class Search:
                         self._patches, self.queries, selection, sufficient_distance
                     )
             selections.append(selection)
-        if len(selection := np.concatenate(selections)):
+        selection = np.concatenate(selections)
+        scope.query_count += count - len(selection)  # They would gain from home cells too.
+        if len(selection):
             self.find_nearest(selection, sufficient_distance=sufficient_distance)
 
     def find_farthest(self, top_count: int) -> None:

@@ -24,6 +24,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.failpoints import trigger_failpoint
+from refbank.files import create_directory
 from refbank.memory import read_available_memory_bytes
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest, list_replica_blobs
@@ -326,6 +327,7 @@ class StationReplica:
             self._set_status(failing_since=None)  # The cluster is no better than the replica.
             raise
         try:
+            await asyncio.to_thread(create_directory, self._blobs.directory)  # if it was deleted
             await self._adopt_notice(notice)
             self._set_status(head_version=max(notice.version, self._status.head_version or 0))
             if is_newer := notice.version > self._status.version:
@@ -389,7 +391,9 @@ class StationReplica:
             await asyncio.to_thread(self._delete_blobs, digests)
             await asyncio.to_thread(self._registry.register_replica)
             trigger_failpoint("replica-after-cleanup")
-        if has_switched or now - self._recorded_at > _RECORD_INTERVAL_SECONDS:
+        if is_damaged := await self._subscriber.read_served_digest() != self._served.digest:
+            await self._subscriber.save_served_version(self._served.digest)
+        if has_switched or is_damaged or now - self._recorded_at > _RECORD_INTERVAL_SECONDS:
             self._recorded_at = now
             await asyncio.to_thread(self._write_record)
         if now - self._scrubbed_at > _SCRUB_INTERVAL_SECONDS:

@@ -146,3 +146,76 @@ all *live* nodes were admitted, and the node that answered had not yet heard fro
 So it killed one of two voters while the third was still catching up, which rightly stops
 publishing. It now waits for all members. An independent review of the logs and of each call site
 confirmed the cause, and that the new condition implies the old one.
+
+## The check of cluster identity and screening
+
+Nine authors had built these features in parallel. The campaigns ran on three frozen commits, three
+runs at a time on 6 cores, at first beside the scripts below. Each run's faults were given with
+`--fault`, so that few runs cover every kind; `faults.log` was not kept.
+
+| Commit | Seeds | Faults | Violations |
+| --- | --- | --- | --- |
+| 2d67b20 | etcd 6000, 6002, 6005, 6006; SQLite 6001 | 72 | 1: finding 21 |
+| 2d67b20, starting on 0.2.0, with finding 23 worked around | etcd 6003 (`--bank-scale 10`); SQLite 6004 | 13 | 0 |
+| 103c939 and the fix of 21 | etcd 6020, 6022, 6024, 6025; SQLite 6021, 6023 | 95 | 2: finding 22 |
+| 104f057, with all fixes | SQLite 6030; etcd 6031, and 6032 starting on 0.2.0 | 12 | 0 |
+| 2d67b20 on five 2-core machines, etcd and TLS | Load seeds 6100 and 6101 | 42 | 0 |
+
+`station-after-renumbering` was not reached, as for 0.2.0. The separate machines had 10 power losses
+of all nodes, 7 of one node, 23 partitions, and 2 destroyed machines: one returned with an empty disk and
+lost power while catching up, and one went through `cluster replace-node`.
+
+| # | Found by | What happened | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- | --- |
+| 21 | `restore_sqlite_file`, seed 6001 | An approved upload was listed as held for good | The recovery copied the old file's held records | The listing ends the review of what the ledger has. The status counts it until the first listing | `tests/faults/test_reviews_after_disasters.py` |
+| 22 | `restore_with_surviving_nodes`, seed 6021 | A sync raised `AuthenticationError` with a valid token | A removed scoring node passed on the refusal of its own, revoked credential | That refusal makes the node unreachable | `tests/security/test_scoring_nodes.py` |
+| 23 | `--previous-release` | No node of 0.2.0 started | The new cluster directory has `deployment_id` | The testbed omits it | |
+| 24 | An upgrade, a rejection, then a restore | Two stations each resent only half of about 80 acknowledged, healthy contributions | A summary also holds rechecked patches of most older batches, and the rejection quarantined them all | A rejection spares the batches of acknowledged contributions | `tests/station/test_reviews.py` |
+| 25 | Two restores of one backup, with new secrets | An approved upload was held again | The first restored cluster replaced its signature with one that the backup has no key for | A resend keeps its signature | `tests/faults/test_reviews_after_disasters.py` |
+| 26 | A `(C, H, W)` map with `W = C` | It entered the bank | Uploads checked only four axes | Three axes are checked everywhere | `tests/test_vectors.py` |
+| 27 | Reading `verify` | A later entry could repeat a recovered entry's sequence | The exemption also left that sequence unrecorded | It is recorded | `tests/banks/test_verify.py` |
+
+Each of 21, 24 and 25 needed two features and a disaster, and each author's own tests passed.
+
+### Checks that the authors had changed
+
+| Change | Verdict |
+| --- | --- |
+| The load pins only versions that exist | Identical without a restore or a recovery. After one, no earlier version is scored under load; a script scored five exactly |
+| The checker forgets held and rejected states at a recovery | No older check is affected, and it still found 21. It cannot see a recovery that drops the reviews of a current file; a direct test does |
+| `verify` lets a recovered entry share a sequence | Weaker, and it had no test: finding 27. It still takes an entry for recovered if its node's clock is behind the previous version's. IDs and digests stay strict |
+| `break_camera` first publishes rows | The test was wrong: screening starts at 64 rows. Its assertions are unchanged |
+| The load approves healthy uploads that are held | They are then checked like any other, but the campaign cannot see false holds |
+| Recalibration is compared as `uncapped_threshold`; an unresponsive etcd keeps its directory; a station's later report does not lower `residual_radius` | They follow the new rules, with the same tolerances |
+
+### Scripts
+
+- A rolling upgrade from a cluster that 0.2.0 created, on SQLite and on etcd, with three running 0.2.0
+  stations: no part was refused and no receipt lost. Their held and rejected uploads, their state
+  directories, the old backup directory and a restore of the old backup worked. `refbank review` fails
+  with "no endpoint matches" if it reaches a node of 0.2.0.
+- Of the reproductions of the reported faults, two exited with 1. One waits 8 s for a publication, and
+  the merge took 9 s on the busy cores; the reopened cluster listed the contribution in its first
+  version, and that case passed on idle cores. The other retracts after a station's last sync, and then loses the cluster. Nothing records that
+  retraction, so the station resends the defect, unscreened. The runbook says to repeat it.
+- etcd 3.4.23 to 3.5.30 and one node back: its directory stayed. Both etcd ports refused the
+  authority's other certificates, also with a node's name.
+- On the separate machines, with 200,000 x 256 rows: after the approval of three uploads of 16,384
+  rows at gain 1,000, a healthy one was published in 32 s, and they were retracted in 19 s. Normal
+  parts were no slower. Beside a camera at gain 1,000, no part was refused and p99 went from 50 to
+  79 ms. That is one run of 300 parts, with both callers in one process and `verify` running.
+- On magnetic tile features, eight kinds of faulty camera were held, and junk in uploads of 8 rows
+  after 32 rows. Healthy syncs of 3 images were held 4 times among the first 5 of a new part type,
+  and never in the next 51; those of 12 images never in 16. With 5 images accepted
+  and no approval, all 5 later healthy syncs were held.
+
+Left as it is:
+
+- A retraction still quarantines every batch that supplied a row, so it has the effect of finding 24.
+  Any of those rows may be the defect.
+- `submit_contribution` defaults to `residual_radius=0`, so a coreset that is imported in Python
+  has a `raw_patch_factor`.
+- One `(H, W, C)` part as `normal_parts` is read as H parts, if H is enough for the rate. The threshold
+  is then too low, and `min_patch_count` too.
+
+Not repeated: the ARM emulation, cgroup limits, a second network interface, and screening at 2M rows.

@@ -20,7 +20,7 @@ import multiprocessing
 import os
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -126,8 +126,10 @@ class Benchmark:
         return self.client.get_manifest(PART_TYPE)
 
     def wait_for_compaction(self):
+        """Only a new version adopts the bases."""
         while needs_compaction(head := self.client.get_manifest(PART_TYPE)):
-            time.sleep(1.0)
+            time.sleep(5.0)
+            self.publish_rows(8)
         return head
 
     def build_bank(self):
@@ -203,12 +205,14 @@ class Benchmark:
                 memory_factors.append(self.measure_memory(head))
                 wait([line], 0.1)
 
+        threads = ThreadPoolExecutor(1)
         try:
             while any(a.base == b.base for a, b in zip(first.shards, head.shards, strict=True)):
-                head = self.client.get_manifest(PART_TYPE)
-                if not needs_compaction(head):
-                    head = self.publish_rows(self.options.row_count // 125)
-                sample_memory(8.0)
+                publication = threads.submit(self.publish_rows, self.options.row_count // 125)
+                # Time for the compaction of all due shards, so that one version adopts them.
+                sample_memory(15.0)
+                if needs_compaction(head := publication.result()):
+                    sample_memory(45.0)
             reports = self.client.list_station_reports
             while all(r.report.loaded_version != head.version for r in reports(PART_TYPE)):
                 sample_memory(1.0)

@@ -1,5 +1,9 @@
 """The memory that this process may use: the machine's, within the limits of its control groups."""
 
+import contextlib
+import ctypes
+import sys
+
 import psutil
 
 from refbank.cgroups import read_memory_limits
@@ -11,3 +15,10 @@ def read_total_memory_bytes() -> int:
 
 def read_available_memory_bytes() -> int:
     return int(min(psutil.virtual_memory().available, read_memory_limits()[1]))
+
+
+def release_free_memory() -> None:
+    """Return freed memory to the system. glibc otherwise keeps much of what an update has used."""
+    if sys.platform == "linux":
+        with contextlib.suppress(AttributeError):  # another C library
+            ctypes.CDLL(None).malloc_trim(0)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from refbank.banks.compaction import MAX_DELTA_FRACTION
 from refbank.banks.row_changes import subtract_ids
 from refbank.banks.segments import encode_segment, read_segment, write_segment
 from refbank.errors import InvalidInputError
@@ -124,3 +125,18 @@ def load_shard(
             f"expected row_count={layout.row_count}"
         )
     return LoadedShard(layout, index)
+
+
+def rebase_shard(
+    old: LoadedShard, new: LoadedShard, backend: SearchBackend = CPU_BACKEND
+) -> LoadedShard:
+    """Return the rows of `old` on the arrays of `new`, so that the arrays of `old` can be freed.
+
+    Return `old` itself if their rows differ so much that little memory would be saved.
+    """
+    old_ids, new_ids = old.index.get_row_ids(), new.index.get_row_ids()
+    added_ids, removed_ids = subtract_ids(old_ids, new_ids), subtract_ids(new_ids, old_ids)
+    if len(added_ids) + len(removed_ids) > MAX_DELTA_FRACTION * len(old_ids):
+        return old
+    vectors = old.index.get_vectors(added_ids)
+    return LoadedShard(old.layout, backend.update_index(new.index, vectors, added_ids, removed_ids))

@@ -25,7 +25,7 @@ from refbank.errors import (
 )
 from refbank.failpoints import trigger_failpoint
 from refbank.files import create_directory
-from refbank.memory import read_available_memory_bytes
+from refbank.memory import read_available_memory_bytes, release_free_memory
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import PartType
@@ -42,7 +42,7 @@ from refbank.scoring.local.sharing import HostRegistry, SharingSource, find_shar
 from refbank.scoring.local.source import HeadNotice, VersionSource
 from refbank.scoring.local.subscriber import Subscriber
 from refbank.scoring.local.threads import run_at_low_priority
-from refbank.search import KernelCheckError, compile_kernels
+from refbank.search import KernelCheckError, compile_kernels, prepare_indexes
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.replica_status import ReplicaStatus
 from refbank.station.state_files import read_state_file, write_state_file
@@ -98,7 +98,7 @@ class StationReplica:
         self._source = create_source(self._blobs)
         self._sharing = SharingSource(self._source, self._blobs, self._registry)
         memory = MemoryGuard(lambda: self._unload_versions(lacks_memory=True))
-        self._subscriber = Subscriber(directory, self._blobs, self._sharing, memory)
+        self._subscriber = Subscriber(directory, self._blobs, self._sharing, memory, rebases=True)
         self._record_path = directory / "record"
         self._record = read_state_file(self._record_path, _Record)
         self.has_stored_version = self.is_loading_from_disk = self._record is not None
@@ -241,6 +241,8 @@ class StationReplica:
         subscriber, listener = self._subscriber, self._listener.result()
         loaded = await subscriber.load_version(manifest.digest, range(len(manifest.shards)))
         scorer = LocalScorer(subscriber, self._record.part_type, self._thread_count)
+        indexes = [loaded.shards[shard].index for shard in sorted(loaded.shards)]
+        await run_at_low_priority(lambda: prepare_indexes(indexes))
         trigger_failpoint("replica-before-save")
         await subscriber.save_served_version(manifest.digest)
         self._served = manifest
@@ -407,7 +409,12 @@ class StationReplica:
         )
 
     async def _unload_periodically(self) -> None:
+        known_digests: list[str] = []
         while True:
             await asyncio.sleep(1.0)
             if not self._update_lock.locked():  # The version that it prepares counts as unused.
                 self._unload_versions()
+                digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
+                if digests != known_digests:
+                    known_digests = digests
+                    await run_at_low_priority(release_free_memory)

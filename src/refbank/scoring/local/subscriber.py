@@ -9,18 +9,19 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from refbank.banks.shards import LoadedShard, load_shard
+from refbank.banks.shards import LoadedShard, load_shard, rebase_shard
 from refbank.banks.store import read_manifest
 from refbank.concurrency import gather_or_cancel
 from refbank.failpoints import trigger_failpoint
 from refbank.files import read_checked_file, write_checked_file
+from refbank.memory import release_free_memory
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery
 from refbank.scoring.local.memory import MemoryGuard
 from refbank.scoring.local.source import BlobSource
 from refbank.scoring.local.threads import run_at_low_priority
 from refbank.scoring.local.version_selection import Candidate, select_version
-from refbank.search import ExactIndex
+from refbank.search import ExactIndex, prepare_indexes
 from refbank.storage.blobs import BlobStore, run_with_blobs
 
 
@@ -48,8 +49,16 @@ class Subscriber:
     """
 
     def __init__(
-        self, directory: Path, blobs: BlobStore, source: BlobSource, memory: MemoryGuard
+        self,
+        directory: Path,
+        blobs: BlobStore,
+        source: BlobSource,
+        memory: MemoryGuard,
+        *,
+        rebases: bool = False,
     ) -> None:
+        """`rebases` bounds a compaction's memory, for a subscriber that keeps only one version."""
+        self._rebases = rebases
         self.blobs, self._source, self._memory = blobs, source, memory
         self.current: LoadedVersion | None = None
         self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
@@ -102,6 +111,8 @@ class Subscriber:
                 for shard in remaining:
                     load = functools.partial(self._load_shard, manifest, shard)
                     loaded.shards[shard] = await run_with_blobs(load, self._source.fetch_blobs)
+                    if self._rebases:
+                        await self._rebase_shard(loaded, shard)
 
             await gather_or_cancel(load_remaining() for _ in range(thread_count))
             trigger_failpoint("shard-after-load")
@@ -117,6 +128,24 @@ class Subscriber:
         sizes = (path.stat().st_size for path in paths if path.exists())
         with self._memory.reserve_bytes(await asyncio.to_thread(lambda: sum(sizes))):
             return await run_at_low_priority(lambda: load_shard(blobs, layout, predecessor))
+
+    async def _rebase_shard(self, loading: LoadedVersion, shard: int) -> None:
+        """Move the current version's shard to its new base before the next base is loaded."""
+        if (current := self.current) is None or shard not in current.shards:
+            return
+        pairs = zip(current.manifest.shards, loading.manifest.shards, strict=True)
+        compacted = {index for index, (old, new) in enumerate(pairs) if old.base != new.base}
+        if shard not in compacted or compacted <= loading.shards.keys():
+            return
+
+        def rebase_shards() -> dict[int, LoadedShard]:
+            rebased = rebase_shard(current.shards[shard], loading.shards[shard])
+            shards = {**current.shards, shard: rebased}
+            prepare_indexes([shards[index].index for index in sorted(shards)])
+            return shards
+
+        current.shards = await run_at_low_priority(rebase_shards)
+        await run_at_low_priority(release_free_memory)
 
     def _find_predecessor(self, manifest: Manifest, shard: int) -> LoadedShard | None:
         """Return the loaded shard whose layout is the longest prefix of the manifest's."""

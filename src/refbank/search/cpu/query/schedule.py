@@ -21,8 +21,10 @@ from refbank.search.cpu.runtime.compiler import compile_inline
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 FINISHED = -1  # in place of a step's number of tasks
-# An idle thread polls for about as long as a sleep and its wake-up cost, and then sleeps.
-SPIN_COUNT, IDLE_SLEEP_MICROSECONDS = 50_000, 20
+# An idle thread polls for about as long as a sleep and its wake-up cost, and then sleeps. Its
+# sleeps lengthen, because a thread that has lost its core can hold a task for a long time.
+SPIN_COUNT = 50_000
+SLEEP_STEP_MICROSECONDS, MAX_SLEEP_MICROSECONDS = 20, 1000
 _UNCLAIMED, _INCOMPLETE = (list(SCHEDULE.fields).index(n) for n in ("unclaimed", "incomplete"))
 
 
@@ -37,7 +39,7 @@ def claim_tasks(search: StructPointer) -> tuple[int, int]:
 
     Ranges shrink towards the end of a step (guided self-scheduling), so threads finish together.
     """
-    schedule, poll_count = search.schedule, 0
+    schedule, poll_count, sleep_time = search.schedule, 0, 0
     unclaimed = _get_counter(schedule, _UNCLAIMED)
     while True:
         count = load_atomically(unclaimed)
@@ -55,7 +57,8 @@ def claim_tasks(search: StructPointer) -> tuple[int, int]:
             poll_count += 1
         else:
             poll_cancellation(search)
-            sleep_microseconds(IDLE_SLEEP_MICROSECONDS)
+            sleep_time = min(sleep_time + SLEEP_STEP_MICROSECONDS, MAX_SLEEP_MICROSECONDS)
+            sleep_microseconds(sleep_time)
 
 
 @compile_inline

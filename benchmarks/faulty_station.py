@@ -78,7 +78,10 @@ def run_trials(client, directory, workload_name, bank_name, options):
     fill_bank(client, name, workload, BANKS[bank_name][1])
     calibration_parts, *test_parts = workload.sample_test_parts()
     trials = [(fault, False) for fault in FAULTS] + [("gain 255", True)]
-    with Station(client, name, station_id="s", state_directory=directory / name / "s") as station:
+    state_directory = directory / name / "s"
+    with Station(
+        client, name, station_id="s", state_directory=state_directory, scoring="cluster"
+    ) as station:
         version = None
         for index, (fault, skip_review) in enumerate(trials):
             if version != (version := client.get_manifest(name).version):

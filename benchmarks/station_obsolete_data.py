@@ -62,7 +62,9 @@ def main():
             for i, rows in enumerate([normal[old] + shift, normal[new]])
         ]
         client.wait_until_published(receipts[-1])
-        with Station(client, "tile", station_id="s1", state_directory=Path(name, "s1")) as station:
+        with Station(
+            client, "tile", station_id="s1", state_directory=Path(name, "s1"), scoring="cluster"
+        ) as station:
             station.calibrate_threshold((normal[i] + shift for i in held_out), FALSE_REJECT_RATE)
             print(json.dumps({"before": measure_verdicts(station, normal[live], defective)}))
             client.retract_contribution("tile", receipts[0].contribution_id, reason="obsolete")

@@ -290,11 +290,13 @@ def check_plant_node(cluster, admin, version):
         wait_until(is_refused)
 
 
-def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp_path):
+@pytest.mark.parametrize("scoring", ["cluster", "local"])
+def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp_path, scoring):
     options = {"nodes": PLANT_NODES, "config_overrides": OVERRIDES}
     with LocalCluster(tmp_path / "cluster", **options) as cluster:
         receipt, client = fill_plant_cluster(cluster), cluster.create_client(site="plant")
-        with Station(client, "panel", station_id="s", state_directory=tmp_path / "s") as station:
+        options = {"station_id": "s", "state_directory": tmp_path / "s", "scoring": scoring}
+        with Station(client, "panel", **options) as station:
             station.calibrate_threshold([sample_vectors(1)[:1]] * 9, 0.1)
             assert station.inspect_part(DEFECT).outcome == "pass"
             run_on_cluster(cluster, "backup", tmp_path / "first")
@@ -305,16 +307,20 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                 with connect_to_nodes(cluster, [0]) as admin:
                     wait_until(lambda: list_foreign_nodes(admin) == ["node-1"])
                     assert not is_live(admin, 1)
-                    wait_until(
-                        lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
-                    )
+                    if scoring == "cluster":
+                        wait_until(
+                            lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
+                        )
+                    else:  # The replica bridges the time until the restore.
+                        assert station.inspect_part(DEFECT).reason is None
                     run_on_cluster(cluster, "restore", tmp_path / backup_name, "--keep-credentials")
                     if len(cluster_ids) == 2:
                         run_on_cluster(cluster, "backup", tmp_path / "second")
                     version = retract_defect(admin, receipt)
                     check_plant_node(cluster, admin, version)
                     identity = admin.get_cluster_identity()
-                wait_until(lambda: station.inspect_part(DEFECT).outcome == "fail")
+                wait_until(lambda v=version: station.inspect_part(DEFECT).version == v)
+                assert station.inspect_part(DEFECT).outcome == "fail"
                 assert client.get_cluster_identity() == identity
                 cluster_ids.append(identity.cluster_id)
     assert len(set(cluster_ids)) == 4
@@ -375,7 +381,7 @@ def test_scoring_disk_under_a_new_bundle_waits_and_adopts_the_restored_cluster(
 
 
 def test_station_and_backup_directory_name_a_rebuilt_cluster(tmp_path):
-    options = {"station_id": "s", "state_directory": tmp_path / "station"}
+    options = {"station_id": "s", "state_directory": tmp_path / "station", "scoring": "cluster"}
     with LocalCluster(tmp_path / "cluster", 1) as cluster:
         client = cluster.create_client()
         publish_vectors(client, sample_vectors(1), 1)

@@ -39,7 +39,7 @@ class Camera:
     def open_station(self, client):
         self.client = client
         options = {"station_id": "camera", "state_directory": self.state_directory}
-        with Station(client, PART_TYPE, **options) as self.station:
+        with Station(client, PART_TYPE, scoring="cluster", **options) as self.station:
             yield
 
     def sync_station(self):

@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import multiprocessing
+import os
 import random
 import re
 import resource
@@ -73,8 +74,12 @@ def run_followers(followers, directory, versions, is_replica):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if not is_replica:
         asyncio.run(run_subscribers())
-    stations = {
-        index: Station(
+    stations = {}
+    for index, name, config in followers:
+        os.environ["REFBANK_SHARING_DIRECTORY"] = str(
+            directory / f"pc-{index}"
+        )  # Each has its own PC.
+        stations[index] = Station(
             Client(**msgspec.structs.asdict(config)),
             name,
             station_id=f"s{index}",
@@ -82,8 +87,6 @@ def run_followers(followers, directory, versions, is_replica):
             scoring="local",
             thread_count=1,
         )
-        for index, name, config in followers
-    }
     while True:
         for index, station in stations.items():
             versions[index] = station.get_state().replica_version or 0

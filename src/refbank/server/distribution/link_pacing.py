@@ -22,7 +22,7 @@ _INCREASE_SHARE = 0.03  # of the minimum rate, added in each interval so that tr
 _MAX_BYTES_PER_SECOND = 2e9
 _MIN_INTERVAL_SECONDS = 0.05
 _BASE_DELAY_LIFETIME_SECONDS = 600.0
-# A delay that outlasts the minimum rate for this long is not the transfer's own: the path has changed.
+# A delay that outlasts the minimum rate for this long is not the transfer's own, but the path's.
 _PATH_CHANGE_SECONDS = 5.0
 _UNSENT_BYTES = 2**19
 _SO_MAX_PACING_RATE, _UNLIMITED_RATE = 47, -1

@@ -21,6 +21,8 @@ from refbank.testing.faults.testbed import FaultTestbed, RunOptions
 from refbank.testing.history import Report, check_history, events, read_history
 
 REPORT_NAME = "report.json"
+_UPGRADE_FAULT_NAME = "restart_in_turn"
+_FAULTS_OF_UPGRADED_NODES = {"retract_during_sync", "restore_with_surviving_nodes"}
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,15 @@ def draw_fault_names(options: RunOptions, fault_count: int) -> list[str]:
     while len(drawn) < fault_count:
         drawn += rng.sample(names, len(names))
     return drawn[:fault_count]
+
+
+def insert_upgrade(fault_names: Sequence[str]) -> list[str]:
+    """Restart every node before a fault or the audit needs a sync of this release's Station."""
+    names = list(fault_names)
+    index = next((i for i, n in enumerate(names) if n in _FAULTS_OF_UPGRADED_NODES), len(names))
+    if _UPGRADE_FAULT_NAME not in names[:index]:
+        names.insert(index, _UPGRADE_FAULT_NAME)
+    return names
 
 
 @contextlib.contextmanager
@@ -70,6 +81,8 @@ def run_faults(directory: Path, options: RunOptions, fault_names: Sequence[str])
     """Run in the new `directory`, which afterwards holds the logs, the history and the report."""
     if unknown_names := set(fault_names) - list_faults(options).keys():
         raise InvalidInputError(f"faults {sorted(unknown_names)} do not exist for {options}")
+    if options.previous_release is not None:
+        fault_names = insert_upgrade(fault_names)
     directory.mkdir(parents=True)
     with _log_to_file(directory / "faults.log"), FaultTestbed(directory, options) as testbed:
         try:

@@ -174,6 +174,7 @@ lost power while catching up, and one went through `cluster replace-node`.
 | 25 | Two restores of one backup, with new secrets | An approved upload was held again | The first restored cluster replaced its signature with one that the backup has no key for | A resend keeps its signature | `tests/faults/test_reviews_after_disasters.py` |
 | 26 | A `(C, H, W)` map with `W = C` | It entered the bank | Uploads checked only four axes | Three axes are checked everywhere | `tests/test_vectors.py` |
 | 27 | Reading `verify` | A later entry could repeat a recovered entry's sequence | The exemption also left that sequence unrecorded | It is recorded | `tests/banks/test_verify.py` |
+| 28 | `--previous-release`, seed 1, 6 faults | 39 violations, although every write was published | The audit's new `Station` cannot sync with 0.2.0 nodes. It stopped, so no version had a snapshot | The run restarts every node first. The same faults then passed | `tests/faults/test_previous_release.py` |
 
 Each of 21, 24 and 25 needed two features and a disaster, and each author's own tests passed.
 

@@ -14,7 +14,7 @@ from refbank.cores import lower_thread_priority
 from refbank.coreset import extend_greedy
 from refbank.memory import read_available_memory_bytes
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.cpu.runtime.threads import redirect_threads
+from refbank.search.cpu.runtime.threads import map_in_threads, redirect_threads
 from refbank.station.reference_set import PatchState, ReferenceSet, Segment
 from refbank.vectors import Vectors
 
@@ -101,20 +101,22 @@ class Candidates:
             if len(part):
                 yield item.array_id, part
 
-    def _read_chunks(self, indices: Indices, chunk_size: int) -> Iterator[tuple[Indices, Vectors]]:
-        """Yield the ascending `indices` with their vectors. Unreadable candidates are dropped."""
-        for start in range(0, len(indices), chunk_size):
-            chunk = indices[start : start + chunk_size]
-            vectors, count = np.empty((len(chunk), self._dimension), np.float32), 0
-            for array_id, part in self._split_by_segment(chunk):
-                patches = self._reference_set.read_patches(array_id, self._row_indices[part])
-                if patches is None:
-                    self._distances[part] = -1.0
-                else:
-                    vectors[count : count + len(part)] = patches
-                    count += len(part)
-            if count:
-                yield chunk[self._distances[chunk] >= 0], vectors[:count]
+    def _read_vectors(self, indices: Indices) -> tuple[Indices, Vectors]:
+        """Return the ascending `indices` with their vectors. Unreadable candidates are dropped."""
+        vectors = np.empty((len(indices), self._dimension), np.float32)
+
+        def read_segment(item: tuple[int, Indices]) -> None:
+            array_id, part = item
+            patches = self._reference_set.read_patches(array_id, self._row_indices[part])
+            if patches is None:
+                self._distances[part] = -1.0
+            else:
+                start = np.searchsorted(indices, part[0])
+                vectors[start : start + len(part)] = patches
+
+        map_in_threads(read_segment, list(self._split_by_segment(indices)), self._thread_count)
+        is_readable = self._distances[indices] >= 0
+        return indices[is_readable], vectors if is_readable.all() else vectors[is_readable]
 
     def cover_with(self, points: Vectors) -> None:
         """Lower the distances of the uncovered candidates to those to the kept `points`."""
@@ -125,7 +127,8 @@ class Candidates:
             index = ExactIndex.build(
                 points, thread_count=self._thread_count, expected_query_count=len(uncovered)
             )
-            for indices, vectors in self._read_chunks(uncovered, chunk_size):
+            for start in range(0, len(uncovered), chunk_size):
+                indices, vectors = self._read_vectors(uncovered[start : start + chunk_size])
                 bounds = self._distances[indices].astype(np.float64)
                 distances, _ = search_indexes(
                     [index], vectors, upper_bounds=bounds, thread_count=self._thread_count
@@ -141,16 +144,15 @@ class Candidates:
 
     def _select_from_pool(self, pool: Indices, max_count: int) -> Vectors:
         """Return the selected vectors. The pool's memory is free again afterwards."""
-        for indices, vectors in self._read_chunks(pool, len(pool)):
-            distances = self._distances[indices]
-            with _use_low_priority_threads(self._thread_count):
-                result = extend_greedy(
-                    vectors, distances, max_count, self._threshold, thread_count=self._thread_count
-                )
-            self._distances[indices] = result.distances
-            self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
-            return vectors[result.selected_indices]
-        return np.empty((0, self._dimension), np.float32)
+        with _use_low_priority_threads(self._thread_count):
+            indices, vectors = self._read_vectors(pool)
+            distances, threshold = self._distances[indices], self._threshold
+            result = extend_greedy(
+                vectors, distances, max_count, threshold, thread_count=self._thread_count
+            )
+        self._distances[indices] = result.distances
+        self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
+        return vectors[result.selected_indices]
 
     def select_farthest(self, max_count: int) -> tuple[Vectors, NDArray[np.int64]]:
         """Select until all candidates are covered or `max_count` are selected.

@@ -40,16 +40,16 @@ test-alerts:
 	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
 
-# Each emulated CPU takes one core and about 15 minutes, so use `make -j3 test-arm`.
+# Each emulated CPU takes one core and about 10 minutes, so use `make -j3 test-arm`.
 ARM_DIRECTORY ?= .tools/arm
 # Without dot products, with them (Jetson Orin), and with SVE too. scripts/run-on-arm has more.
 ARM_CPUS ?= cortex-a57 cortex-a78ae neoverse-v1
 # The kernel check reaches every search kernel. Tests that train on large banks take hours in
 # emulated BLAS, and the emulator does not follow a test into a new Python process.
 ARM_TESTS ?= tests/search/test_simd.py tests/search/test_self_check.py \
-  tests/search/test_exactness.py tests/search/test_index.py -k 'test_simd or check_reaches \
-  or any_valid_floats or extreme_codes or canonical or bounds_are_inclusive or excluded \
-  or verdict_mode or same_results or offset_by_four'
+  tests/search/test_cancellation.py tests/search/test_exactness.py tests/search/test_index.py \
+  -k 'test_simd or check_reaches or test_cancellation.py or any_valid_floats or extreme_codes \
+  or canonical or bounds_are_inclusive or excluded or verdict_mode or same_results or offset_by_four'
 
 test-arm: $(ARM_CPUS:%=test-arm-%)
 

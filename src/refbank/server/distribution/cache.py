@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from refbank.banks.disk_space import measure_spare_bytes
 from refbank.banks.local_rows import list_stored_manifests
 from refbank.protocol.manifests import list_replica_blobs
 from refbank.server.ledger.archive import RETAINED_VERSION_COUNT
@@ -17,7 +18,6 @@ from refbank.storage.partial_blobs import PARTIAL_SUFFIX
 
 _UNUSED_SECONDS = 14 * 86400.0  # outlasts a plant's holidays
 _MAX_DISK_FRACTION = 0.5
-_MIN_FREE_FRACTION = 0.1
 _NEW_BLOB_SECONDS = 120.0  # a blob that no rule keeps may still be about to be loaded or sent
 
 
@@ -75,7 +75,7 @@ def select_relayed_blobs(stores: Mapping[str, BlobStore]) -> dict[str, set[str]]
     if not banks:
         return {}
     usage = shutil.disk_usage(stores[banks[0].name].directory)
-    spare_bytes = usage.free - _MIN_FREE_FRACTION * usage.total
+    spare_bytes = measure_spare_bytes(stores[banks[0].name].directory)
     limit_bytes = min(
         _MAX_DISK_FRACTION * usage.total, sum(bank.byte_count for bank in banks) + spare_bytes
     )

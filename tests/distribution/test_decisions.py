@@ -1,12 +1,23 @@
 """The tree, the pace of a transfer and the cache's bounds."""
 
 import os
+import shutil
+import socket
+import sys
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from refbank.protocol.messages import Member, PartType
-from refbank.server.distribution.cache import CachedBank, delete_other_blobs, select_kept_names
+from refbank.server.distribution import link_pacing
+from refbank.server.distribution.cache import (
+    CachedBank,
+    delete_other_blobs,
+    record_request,
+    select_kept_names,
+    select_relayed_blobs,
+)
 from refbank.server.distribution.link_pacing import TARGET_DELAY_SECONDS, Pace, update_pace
 from refbank.server.distribution.sources import list_sources
 from refbank.storage.blobs import BlobStore
@@ -86,3 +97,47 @@ def test_only_old_files_that_are_not_kept_are_deleted(tmp_path):
         os.utime(tmp_path / name, (time.time() - 1000,) * 2)
     delete_other_blobs(blobs, {kept, "a" * 64})
     assert {path.name for path in tmp_path.iterdir()} == {kept, new, "a" * 64 + ".download"}
+
+
+@pytest.mark.parametrize(("free_bytes", "is_kept"), [(24e9, True), (1e9, False)])
+def test_a_requested_bank_stays_while_the_disk_has_its_reserve(
+    tmp_path, monkeypatch, free_bytes, is_kept
+):
+    blobs = BlobStore(tmp_path / "blobs")
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: SimpleNamespace(total=252e9, free=free_bytes)
+    )
+    assert select_relayed_blobs({"door": blobs}) == {}
+    record_request(blobs)
+    assert ("door" in select_relayed_blobs({"door": blobs})) == is_kept
+
+
+class MockSocket:
+    """A path without a queue, whose round trip the test sets."""
+
+    def __init__(self):
+        self.rate = self.acknowledged_bytes = 0
+        self.round_trip_seconds = 0.002
+
+    def setsockopt(self, level, _, value):
+        if level == socket.SOL_SOCKET:
+            self.rate = value
+
+    def getsockopt(self, *_):
+        self.acknowledged_bytes += int(0.125 * min(self.rate, 12.5e6))
+        fields = 1448, int(1e6 * self.round_trip_seconds), self.acknowledged_bytes
+        return link_pacing._TCP_INFO.pack(*fields)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="Only Linux paces transfers.")
+def test_a_transfer_recovers_after_its_path_has_become_longer(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: now)
+    monkeypatch.setattr(link_pacing, "time", clock)
+    now, connection, rates = 0.0, MockSocket(), []
+    pacer = link_pacing.LinkPacer(connection, "plant", link_pacing.BaseDelays())
+    for step in range(240):
+        now, connection.round_trip_seconds = 0.125 * step, 0.002 if step < 10 else 0.08
+        pacer.adjust_rate()
+        rates.append(connection.rate)
+    assert min(rates) == 1e5
+    assert rates[-1] >= 12.5e6

@@ -33,3 +33,19 @@ should; `isotropic` has 64, and gains 2.5 times.
 
 Halving the remaining patches no longer helps on `diffuse` and tile. The last few have only a handful
 of rows within T, or none, so they scan 19 to 27 MB of codes, with no other patch to share the reads.
+
+A mistake: patches that a sample settled did not count towards the 16 a cell after which home cells are
+measured, so `clustered` stayed on the samples for 90 parts, at 1.3 times the cost.
+
+## Result
+
+Fresh seeds (the tile bank of 2M rows is the one above), alternating three times on a loaded machine.
+CPU ms a normal part, median / mean:
+
+| | `clustered` | `overlapping` | `isotropic` | `diffuse` | tile, 0.67M | tile, 2M |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 2.0 / 2.0 | 4.5 / 4.8 | 3.8 / 3.8 | 7.0 / 7.4 | 5.6 / 6.2 | 11.1 / 11.4 |
+| After | 2.1 / 2.1 | 2.8 / 3.0 | 1.2 / 1.3 | 1.9 / 2.2 | 2.1 / 2.7 | 4.7 / 5.7 |
+| After, beside two index builds | 2.4 / 2.4 | 3.4 / 3.8 | 1.8 / 2.2 | 2.4 / 3.2 | 2.0 / 2.7 | |
+
+Tile at 2M rows misses the target: 2.8 to 4.7 ms in the median over four runs.

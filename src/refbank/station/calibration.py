@@ -20,7 +20,7 @@ from refbank.errors import InvalidInputError, UnavailableError
 from refbank.files import AtomicFile, delete_unused_file
 from refbank.protocol.call_options import Priority
 from refbank.station.part_shapes import check_grid_width, convert_to_part
-from refbank.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.station.shared_bank import REQUEST_PATCH_COUNT, SharedBank
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -92,7 +92,7 @@ class Threshold:
         newest_bound = max(self.bounds.items(), default=(0, 0.0))[1]
         return self.calibration.needs_recalibration or newest_bound > self.max_value
 
-    def compute_value(self, bank: RemoteBank, version: int, priority: Priority = "live") -> float:
+    def compute_value(self, bank: SharedBank, version: int, priority: Priority = "live") -> float:
         """Return at most the threshold that a calibration on `version` gives.
 
         A part's sampled patches score at most as much as all its patches, and the k-th largest
@@ -190,7 +190,7 @@ class _HeldOutParts:
         sample = np.asarray(self._patches[np.array(indices)])
         return Threshold(calibration, sample, min(self.file.patch_counts), max_value)
 
-    def _invalidate_bounds(self, bank: RemoteBank, version: int) -> None:
+    def _invalidate_bounds(self, bank: SharedBank, version: int) -> None:
         previous = self._bounds_version
         if previous is None or previous[0] == version:
             return
@@ -203,7 +203,7 @@ class _HeldOutParts:
             logger.info("rescoring all held-out parts: %s", error)
         self._bounds[is_stale] = np.inf
 
-    def compute_calibration(self, bank: RemoteBank, stopping: threading.Event) -> Calibration:
+    def compute_calibration(self, bank: SharedBank, stopping: threading.Event) -> Calibration:
         """Calibrate on the version that a live part would be scored on now."""
         probe = bank.score_patches(self._patches[:1])
         self._invalidate_bounds(bank, probe.version)
@@ -238,7 +238,7 @@ class Calibrator:
     """Holds the durable calibration, and recalibrates on a thread of its own. Thread-safe."""
 
     def __init__(
-        self, directory: Path, bank: RemoteBank, max_increase: float, on_change: Callable[[], None]
+        self, directory: Path, bank: SharedBank, max_increase: float, on_change: Callable[[], None]
     ) -> None:
         """`on_change` is called after each calibration that sets, keeps or lifts the cap."""
         self._directory, self._bank, self._path = directory, bank, directory / CALIBRATION_FILE_NAME
@@ -277,7 +277,7 @@ class Calibrator:
                 delete_unused_file(path)
 
     def _calibrate_on(
-        self, parts: _HeldOutParts, bank: RemoteBank, previous: Calibration | None
+        self, parts: _HeldOutParts, bank: SharedBank, previous: Calibration | None
     ) -> Calibration:
         """`previous` caps the threshold; an explicit calibration passes None."""
         uncapped = parts.compute_calibration(bank, self._stopping)

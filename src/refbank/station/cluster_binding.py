@@ -15,7 +15,7 @@ from refbank.protocol.identity import (
     format_cluster,
 )
 from refbank.station.floor import VersionFloor
-from refbank.station.remote_bank import RemoteBank
+from refbank.station.shared_bank import SharedBank
 from refbank.station.state_files import read_state_file, write_state_file
 
 logger = logging.getLogger(__name__)
@@ -27,7 +27,7 @@ class ClusterBinding:
     def __init__(
         self,
         directory: Path,
-        bank: RemoteBank,
+        bank: SharedBank,
         floor: VersionFloor,
         fallback: ClusterIdentity | None,
     ) -> None:

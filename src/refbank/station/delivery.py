@@ -24,7 +24,7 @@ from refbank.station.lost_entries import rebuild_entry
 from refbank.station.outbox import Outbox, OutboxEntry
 from refbank.station.quarantine import Neighborhood, Quarantine, measure_novelties
 from refbank.station.reference_set import ReferenceSet
-from refbank.station.remote_bank import RemoteBank
+from refbank.station.shared_bank import SharedBank
 from refbank.station.summary import POOL_BYTES
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -37,7 +37,7 @@ class Delivery:
     """The exchange of one sync. Every step is idempotent, so a crash between two is harmless."""
 
     def __init__(
-        self, database: Database, reference_set: ReferenceSet, bank: RemoteBank, now: float
+        self, database: Database, reference_set: ReferenceSet, bank: SharedBank, now: float
     ) -> None:
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._outbox, self._now = Outbox(database), now

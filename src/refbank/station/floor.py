@@ -8,7 +8,7 @@ from pathlib import Path
 from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
-from refbank.station.remote_bank import RemoteBank
+from refbank.station.shared_bank import SharedBank
 from refbank.station.state_files import read_state_file, write_state_file
 
 
@@ -56,7 +56,7 @@ class VersionFloor:
             self._path.unlink(missing_ok=True)
             self.value, self._stored_version = None, -1
 
-    def is_above_head(self, bank: RemoteBank) -> bool:
+    def is_above_head(self, bank: SharedBank) -> bool:
         """Return whether the head that a quorum confirms is below the floor."""
         if (value := self.value) is None or value[0] == 0:
             return False
@@ -66,7 +66,7 @@ class VersionFloor:
             return True
         return head is None or head.version < value[0]
 
-    def advance_to_head(self, bank: RemoteBank, *, has_replica: bool = False) -> Manifest | None:
+    def advance_to_head(self, bank: SharedBank, *, has_replica: bool = False) -> Manifest | None:
         """Raise the floor to the head that a quorum confirms, and return that head.
 
         With `has_replica`, the stored floor stays where it is. If an outage begins before the

@@ -21,16 +21,16 @@ from refbank.station.calibration import Calibrator, Threshold
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.floor import VersionFloor
 from refbank.station.part_shapes import check_grid_width
-from refbank.station.remote_bank import RemoteBank
 from refbank.station.replica_status import ScoringPath
 from refbank.station.results import Verdict
 from refbank.station.scoring_paths import ScoringPaths
+from refbank.station.shared_bank import SharedBank
 
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 
 def _score_above_threshold(
-    bank: RemoteBank,
+    bank: SharedBank,
     part: NDArray[Any],
     top_count: int | None,
     threshold: Threshold,
@@ -56,7 +56,7 @@ def _score_above_threshold(
 class Inspector:
     """Thread-safe. It is also the replica's `VersionListener`."""
 
-    bank: RemoteBank
+    bank: SharedBank
     paths: ScoringPaths
     floor: VersionFloor
     binding: ClusterBinding
@@ -99,7 +99,7 @@ class Inspector:
     def _judge_part(
         self,
         path: ScoringPath,
-        bank: RemoteBank,
+        bank: SharedBank,
         part: NDArray[Any],
         top_count: int | None,
         above_threshold_only: bool,
@@ -142,7 +142,7 @@ class Inspector:
         return None if confirmed_at is None else time.monotonic() - confirmed_at
 
     def _apply_threshold(
-        self, verdict: Verdict, threshold: Threshold, bank: RemoteBank, shape: tuple[int, ...]
+        self, verdict: Verdict, threshold: Threshold, bank: SharedBank, shape: tuple[int, ...]
     ) -> Verdict:
         score, version, distances = verdict.score, verdict.version, verdict.distances
         assert version is not None and distances is not None

@@ -14,7 +14,7 @@ from refbank.protocol.ledger import ContributionRecord
 from refbank.search import ExactIndex
 from refbank.station.outbox import Outbox
 from refbank.station.reference_set import PatchState, ReferenceSet
-from refbank.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.station.shared_bank import REQUEST_PATCH_COUNT, SharedBank
 from refbank.vectors import Distances, Vectors
 
 # A patch within this share of a row's novelty is nearer to that row than to any other bank row.
@@ -24,7 +24,7 @@ _COPY_RADIUS_SHARE = 0.5
 
 
 def measure_novelties(
-    bank: RemoteBank, vectors: Vectors, record: ContributionRecord | None
+    bank: SharedBank, vectors: Vectors, record: ContributionRecord | None
 ) -> Distances:
     """Return each row's distance to the bank without that row, or 0 if the bank is empty."""
     novelties, first_id = np.zeros(len(vectors)), record.first_vector_id if record else None

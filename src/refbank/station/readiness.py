@@ -9,9 +9,9 @@ from collections.abc import Callable
 import numpy as np
 
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
-from refbank.station.remote_bank import RemoteBank
 from refbank.station.replica_status import ReplicaStatus, ScoringMode
 from refbank.station.scoring_paths import ScoringPaths
+from refbank.station.shared_bank import SharedBank
 
 _POLL_SECONDS = 0.25
 _PROBE_TIMEOUT_SECONDS = 5.0
@@ -29,7 +29,7 @@ def _is_worth_waiting(mode: ScoringMode, status: ReplicaStatus, error_seconds: f
 
 def wait_until_ready(
     paths: ScoringPaths,
-    bank: RemoteBank,
+    bank: SharedBank,
     get_dimension: Callable[[float], int],
     timeout_seconds: float,
 ) -> None:

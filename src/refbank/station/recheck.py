@@ -13,7 +13,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.station.database import Database
 from refbank.station.redundant_patches import NOVEL_DISTANCE, compute_fallback_distances
 from refbank.station.reference_set import ReferenceSet, Segment
-from refbank.station.remote_bank import REQUEST_PATCH_COUNT, RemoteBank
+from refbank.station.shared_bank import REQUEST_PATCH_COUNT, SharedBank
 from refbank.vectors import VectorIds, Vectors
 
 _COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
@@ -30,7 +30,7 @@ def _find_members(values: VectorIds, sorted_ids: VectorIds) -> NDArray[np.bool_]
 def invalidate_covers(
     database: Database,
     reference_set: ReferenceSet,
-    bank: RemoteBank,
+    bank: SharedBank,
     head: Manifest | None,
     cluster: ClusterIdentity | None,
 ) -> None:
@@ -65,7 +65,7 @@ def invalidate_covers(
 
 
 def _find_nearest_rows(
-    bank: RemoteBank, patches: Vectors, threshold: float
+    bank: SharedBank, patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
     """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
     first = bank.score_patches(patches)
@@ -94,7 +94,7 @@ def _find_nearest_rows(
 def _score_group(
     database: Database,
     reference_set: ReferenceSet,
-    bank: RemoteBank,
+    bank: SharedBank,
     head: Manifest,
     group: list[tuple[Segment, NDArray[np.intp], Vectors]],
 ) -> None:
@@ -120,7 +120,7 @@ def _score_group(
 def score_uncovered(
     database: Database,
     reference_set: ReferenceSet,
-    bank: RemoteBank,
+    bank: SharedBank,
     head: Manifest,
     array_ids: list[int],
 ) -> None:

@@ -39,13 +39,13 @@ from refbank.station.outbox import Outbox, OutboxEntry
 from refbank.station.part_shapes import convert_to_part
 from refbank.station.readiness import wait_until_ready
 from refbank.station.reference_set import ReferenceSet
-from refbank.station.remote_bank import RemoteBank
 from refbank.station.replica import StationReplica
 from refbank.station.replica_source import ClientSource
 from refbank.station.replica_status import ScoringMode
 from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
 from refbank.station.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
+from refbank.station.shared_bank import SharedBank
 from refbank.station.state_directory import open_state_directory
 from refbank.station.synchronizer import Synchronizer, SyncLimits
 from refbank.vectors import reshape_to_rows
@@ -141,7 +141,7 @@ class Station:
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
             self._floor = VersionFloor(directory / "floor")
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
-            self._bank = RemoteBank(
+            self._bank = SharedBank(
                 client, part_type, extractor_id, cluster_scorer, DEFAULT_TIMEOUT_SECONDS
             )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
@@ -249,7 +249,7 @@ class Station:
         if self._is_closed:
             raise InvalidInputError("this Station is closed")
 
-    def _get_bank(self, timeout_seconds: float) -> RemoteBank:
+    def _get_bank(self, timeout_seconds: float) -> SharedBank:
         return dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
 
     def _fetch_dimension(self, timeout_seconds: float) -> int:

@@ -21,7 +21,7 @@ from refbank.station.outbox import Outbox, OutboxEntry
 from refbank.station.recheck import invalidate_covers, score_uncovered
 from refbank.station.redundant_patches import REDUNDANT_PER_REQUIRED_PATCH, take_redundant_patches
 from refbank.station.reference_set import ReferenceSet
-from refbank.station.remote_bank import RemoteBank
+from refbank.station.shared_bank import SharedBank
 from refbank.station.summary import POOL_BYTES, Candidates
 from refbank.vectors import Vectors
 
@@ -67,7 +67,7 @@ class Synchronizer:
             raise
 
     def sync_contributions(
-        self, bank: RemoteBank, get_local_manifest: Callable[[], Manifest | None]
+        self, bank: SharedBank, get_local_manifest: Callable[[], Manifest | None]
     ) -> list[Receipt]:
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
@@ -100,7 +100,7 @@ class Synchronizer:
                 delivery.send_entries()
         return delivery.receipts
 
-    def _filter_offline(self, bank: RemoteBank, manifest: Manifest, array_ids: list[int]) -> None:
+    def _filter_offline(self, bank: SharedBank, manifest: Manifest, array_ids: list[int]) -> None:
         """Score on the replica. The next recheck sees every removal after `checked_version`."""
         properties = self._database.read_properties()
         is_own = get_cluster_id(properties.cluster) == get_cluster_id(self._binding.identity)

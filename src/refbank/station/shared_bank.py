@@ -22,14 +22,14 @@ REQUEST_PATCH_COUNT = 1600
 
 
 @dataclass(frozen=True)
-class RemoteBank:
+class SharedBank:
     client: Client
     part_type: str
     extractor_id: str | None
     scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
     timeout_seconds: float  # of each call
 
-    def limit_timeout(self, options: CallOptions) -> RemoteBank:
+    def limit_timeout(self, options: CallOptions) -> SharedBank:
         """Return this bank with the time that is left until the deadline as its timeout."""
         seconds = options.timeout_seconds
         return self if seconds is None else replace(self, timeout_seconds=round(seconds, 3))

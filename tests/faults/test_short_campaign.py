@@ -112,6 +112,20 @@ class TestForeignDisksAndRestores:
         assert_promises_hold(tmp_path, RunOptions(seed=12, node_count=3), fault_names)
 
 
+class TestStationReplicas:
+    def test_promises_hold(self, tmp_path):
+        fault_names = [
+            "lose_sharing_station",
+            "corrupt_running_replicas",
+            "restore_line_disk",
+            "revoke_line_credential",
+            "serve_wrong_bytes_to_line",
+        ]
+        options = RunOptions(seed=13, metadata="sqlite", node_count=3)
+        report = assert_promises_hold(tmp_path, options, fault_names)
+        assert min(report.verdict_counts["local"], report.verdict_counts["cluster"]) > 0
+
+
 class TestPartitions:
     def test_promises_hold(self, tmp_path):
         fault_names = ["partition_etcd_leader", "drop_connections_one_way", "partition_all"]
@@ -131,6 +145,13 @@ class TestFailingDisks:
     def test_promises_hold(self, tmp_path):
         fault_names = ["cut_all_power", "fill_minority_disks", "fill_all_disks"]
         assert_promises_hold_in_sandbox(tmp_path, 5, fault_names)
+
+
+@pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")
+class TestStationReplicasWithoutNetwork:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["retract_while_line_is_cut_off", "fill_line_disk", "switch_scoring_modes"]
+        assert_promises_hold_in_sandbox(tmp_path, 14, fault_names)
 
 
 @pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")

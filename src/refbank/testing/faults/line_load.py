@@ -19,10 +19,9 @@ from refbank.station import Station
 from refbank.station.replica_status import ScoringMode
 from refbank.testing.faults.part_types import COLOCATED
 from refbank.testing.history import HistoryWriter, events
+from refbank.vectors import Vectors
 
 DEFECT = np.full((1, COLOCATED.dimension), 10.0, np.float32)  # in some parts, and some versions
-# So few parts and patches that a station's sample holds all, and its threshold is always exact.
-HELD_OUT_PARTS = COLOCATED.sample_vectors(np.random.default_rng(0), 36).reshape(9, 4, -1)
 FALSE_REJECT_RATE, THRESHOLD_RANK = 0.3, 3
 MAX_THRESHOLD_INCREASE = 1.0
 _INSPECTING_THREAD_COUNT = 2
@@ -41,10 +40,18 @@ class LineConfig(msgspec.Struct, frozen=True, kw_only=True):
     state_directory: str
     history_directory: str
     last_verdict_path: str
+    patches_path: str  # normal patches; sampling them in each process would double its start time
 
 
-def _inspect_part(station: Station, rng: np.random.Generator) -> events.Verdict:
-    patches = COLOCATED.sample_vectors(rng, rng.choice([4, 4, 40]))
+def select_held_out_parts(normal_patches: Vectors) -> Vectors:
+    """Return so few that a station's sample holds all, and its threshold is always exact."""
+    return normal_patches[:36].reshape(9, 4, -1)
+
+
+def _inspect_part(
+    station: Station, normal_patches: Vectors, rng: np.random.Generator
+) -> events.Verdict:
+    patches = rng.choice(normal_patches, rng.choice([4, 4, 40]))
     if rng.random() < 0.2:
         patches[0] = DEFECT
     top_count, started_at = None if rng.random() < 0.7 else 2, time.monotonic()
@@ -74,13 +81,15 @@ def _inspect_part(station: Station, rng: np.random.Generator) -> events.Verdict:
     )
 
 
-def _inspect_forever(station: Station, history: HistoryWriter, last_verdict_path: Path) -> None:
+def _inspect_forever(
+    station: Station, normal_patches: Vectors, history: HistoryWriter, last_verdict_path: Path
+) -> None:
     rng = np.random.default_rng()
     temporary_path = last_verdict_path.with_suffix(f".{threading.get_ident()}")
     while True:
         time.sleep(rng.uniform(0, 2 * _MEAN_INTERVAL_SECONDS))
         try:
-            history.record_event(verdict := _inspect_part(station, rng))
+            history.record_event(verdict := _inspect_part(station, normal_patches, rng))
             temporary_path.write_bytes(msgspec.json.encode(verdict))
             temporary_path.replace(last_verdict_path)
         except Exception:
@@ -91,6 +100,7 @@ def _inspect_forever(station: Station, history: HistoryWriter, last_verdict_path
 
 def run_line(config: LineConfig) -> None:
     history = HistoryWriter(Path(config.history_directory), config.station_id)
+    normal_patches = np.load(config.patches_path)
     client = Client(
         config.endpoints, config.token, ca_certificate=config.ca_certificate, site=config.site
     )
@@ -104,11 +114,11 @@ def run_line(config: LineConfig) -> None:
         max_threshold_increase=MAX_THRESHOLD_INCREASE,
     )
     for _ in range(_INSPECTING_THREAD_COUNT):
-        arguments = (station, history, Path(config.last_verdict_path))
+        arguments = (station, normal_patches, history, Path(config.last_verdict_path))
         threading.Thread(target=_inspect_forever, args=arguments, daemon=True).start()
     while station.get_state().calibration is None:
         try:
-            station.calibrate_threshold(HELD_OUT_PARTS, FALSE_REJECT_RATE)
+            station.calibrate_threshold(select_held_out_parts(normal_patches), FALSE_REJECT_RATE)
         except (RefbankError, OSError) as error:
             logger.warning("the calibration failed: %r", error)
             time.sleep(1.0)

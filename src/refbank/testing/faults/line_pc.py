@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
+import numpy as np
 
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.scoring.local.sharing import SHARING_DIRECTORY_VARIABLE
@@ -63,6 +64,7 @@ class LineStation:
             state_directory=str(self.state_directory),
             history_directory=str(testbed.history_directory),
             last_verdict_path=str(self._last_verdict_path),
+            patches_path=str(line.patches_path),
         )
         prefix = testbed.network.get_command_prefix(HOST_NAME) if testbed.network else []
         environment = {
@@ -77,6 +79,7 @@ class LineStation:
                 stdout=log_file,
                 stderr=log_file,
                 env=os.environ | environment,
+                start_new_session=True,  # for a share of the CPU like that of a node
             )
         assert self.process.stdin is not None
         with self.process.stdin as stdin:
@@ -148,6 +151,7 @@ class LinePc:
     def __init__(self, testbed: FaultTestbed, site: str | None) -> None:
         self.testbed, self.site, self.directory = testbed, site, testbed.directory / HOST_NAME
         self.disk_directory = self.directory / "disk"
+        self.patches_path = self.directory / "patches.npy"
         if not self.directory.exists():
             self._install_machine()
         self.stations = [LineStation(self, scoring) for scoring in SCORING_MODES]
@@ -160,10 +164,13 @@ class LinePc:
         if testbed.has_disks:
             image_path = testbed.directory / f"{HOST_NAME}.ext4"
             testbed.disks[self.disk_directory] = Disk(self.disk_directory, image_path)
+        np.save(
+            self.patches_path, patches := COLOCATED.sample_vectors(np.random.default_rng(0), 4096)
+        )
         testbed.history.record_event(
             events.HeldOutParts(
                 part_type=COLOCATED.name,
-                parts=events.pack_array(line_load.HELD_OUT_PARTS),
+                parts=events.pack_array(line_load.select_held_out_parts(patches)),
                 rank=line_load.THRESHOLD_RANK,
                 max_increase=line_load.MAX_THRESHOLD_INCREASE,
             )

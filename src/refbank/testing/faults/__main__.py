@@ -65,11 +65,12 @@ def run_campaign(
     faults_per_run: int = 90,
     parallel_run_count: int = 4,
     metadata: MetadataKind = "etcd",
+    node_count: Annotated[int, typer.Option(min=3)] = 5,
     fault_names: FaultsOption = None,
     bank_scale: BankScaleOption = 1,
     previous_release: PreviousReleaseOption = None,
 ) -> None:
-    """Inject faults into 5-node clusters, one for each seed; exit with 1 on a violation."""
+    """Inject faults into one cluster for each seed; exit with 1 on a violation."""
     if previous_release and not (previous_release / "refbank").is_dir():
         raise typer.BadParameter(f"previous_release={previous_release} has no refbank package")
 
@@ -77,6 +78,7 @@ def run_campaign(
         options = RunOptions(
             seed,
             metadata,
+            node_count,
             is_sandboxed=True,
             bank_scale=bank_scale,
             previous_release=str(previous_release) if previous_release else None,

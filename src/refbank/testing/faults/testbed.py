@@ -23,6 +23,7 @@ from refbank.deployment.topology import MetadataKind, NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.scoring.local.sharing import SHARING_DIRECTORY_VARIABLE
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.plant import create_recording_client
@@ -80,12 +81,13 @@ class Plant:
 
     def start_process(self, arguments: Sequence[str | Path], environment: dict[str, str]) -> None:
         command = [sys.executable, "-m", "refbank.testing.faults", "plant"]
+        sharing_directory = str(self.directory.path / "sharing")  # Each plant is a PC of its own.
         with (self.directory.path / "plant.log").open("ab") as log_file:
             self.process = subprocess.Popen(
                 [*self._command_prefix, *command, self.directory.path, *arguments],
                 stdout=log_file,
                 stderr=log_file,
-                env=os.environ | environment,
+                env=os.environ | environment | {SHARING_DIRECTORY_VARIABLE: sharing_directory},
             )
 
     def kill_process(self) -> None:

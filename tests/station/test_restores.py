@@ -9,9 +9,10 @@ import sys
 import numpy as np
 import pytest
 
-from refbank import errors
+from refbank import Client, errors
 from refbank.station.replica_source import ClientSource
 from refbank.testing import LocalCluster
+from refbank.testing.faults.identity_faults import reinstall_storage_nodes
 
 
 class Clusters:
@@ -186,3 +187,28 @@ def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_l
     with clusters.open_station(adopt_cluster_id=new_id) as station:
         assert station.get_state().calibration == calibration
         assert station.inspect_part(part).outcome == "pass"
+
+
+def test_a_running_replica_is_refused_once_most_endpoints_are_rebuilt(clientless_line, tmp_path):
+    line, part = clientless_line, clientless_line.sample_patches(20)
+    with LocalCluster(tmp_path / "own", 1) as cluster, LocalCluster(tmp_path / "other", 1) as other:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(part)
+        old_id = line.client.get_cluster_identity().cluster_id
+        other.kill_node(0)
+        with (
+            Client([*cluster.endpoints, *other.endpoints], cluster.admin_token) as client,
+            line.open_station(client=client, scoring="auto") as station,
+        ):
+            station.wait_until_ready()
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+
+            reinstall_storage_nodes(cluster, [0])
+            cluster.start_node(0)
+            line.wait_until(lambda: old_id in (station.get_state().replica_error or ""))
+            assert station.inspect_part(part).outcome == "pass"  # One of two is no majority.
+
+            other.start_node(0)
+            line.wait_until(lambda: station.inspect_part(part, timeout_seconds=1).outcome != "pass")
+            line.wait_until(lambda: old_id in (station.inspect_part(part).reason or ""))

@@ -12,8 +12,15 @@ from collections.abc import Iterable
 from weakref import WeakValueDictionary
 
 from refbank.concurrency import cancel_tasks, gather_or_cancel
-from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
+from refbank.errors import (
+    AuthenticationError,
+    ForeignClusterError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.connection import Connection, format_path
+from refbank.protocol.failover import select_error
 from refbank.protocol.heads import read_head_key, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
@@ -128,8 +135,9 @@ class ClusterVersionSource:
         """Return the first recently confirmed answer, or else the newest one.
 
         Each node is asked once those before it have failed or are late, so that an outage costs
-        one timeout and not one for each node. A refusal makes a station discard its replica, so it
-        counts only from a majority of the endpoints: a plant's node may be outdated or untrusted.
+        one timeout and not one for each node. A refusal or another cluster's answer makes a station
+        stop using its replica, so it counts only from a majority of the endpoints: a plant's node
+        may be outdated or untrusted. A minority's ForeignClusterError is a NodeUnreachableError.
         """
         answers: list[tuple[str, HeadResponse]] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
@@ -150,17 +158,20 @@ class ClusterVersionSource:
                     except (AuthenticationError, NotFoundError) as error:
                         refusals[url] = error
                         errors.append(UnavailableError(f"{url} refused the request: {error}"))
+                    except ForeignClusterError as error:
+                        refusals[url] = ForeignClusterError(str(error))
+                        errors.append(error)
                     except RefbankError as error:
                         errors.append(error)
                 if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
                     break
                 if 2 * len(refusals.keys() & self._endpoints) > len(set(self._endpoints)):
-                    raise next(iter(refusals.values()))
+                    raise next(error for url, error in refusals.items() if url in self._endpoints)
         finally:
             for task in tasks:
                 task.cancel()
         if not answers:
-            raise max(reversed(errors), key=lambda e: not isinstance(e, NodeUnreachableError))
+            raise select_error(errors)
         return max(answers, key=lambda item: (item[1].version, -_get_age_seconds(item[1])))
 
     async def _poll_head(

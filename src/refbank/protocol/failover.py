@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
 from refbank.concurrency import retry_with_backoff
-from refbank.errors import ForeignClusterError, OverloadedError, UnavailableError
+from refbank.errors import ForeignClusterError, OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.transport import NodeUnreachableError
 
 T = TypeVar("T")
@@ -74,7 +74,7 @@ class NodeHealth:
         return sorted(urls, key=compute_key)
 
 
-def _select_error(errors: Sequence[UnavailableError]) -> UnavailableError:
+def select_error(errors: Sequence[RefbankError]) -> RefbankError:
     """Prefer a node's stated reason to a connection failure, and the latest of equals."""
     return max(
         reversed(errors),
@@ -117,7 +117,7 @@ async def race_nodes(
                 running[asyncio.create_task(attempt(url))] = url
                 timer = asyncio.create_task(wait_until_late(url))
             elif set(urls).isdisjoint(running.values()):
-                raise _select_error([NodeUnreachableError("no node answered"), *failures.values()])
+                raise select_error([NodeUnreachableError("no node answered"), *failures.values()])
             else:
                 timer = asyncio.create_task(asyncio.sleep(_RETRY_INTERVAL_SECONDS))
             done, _ = await asyncio.wait([*running, timer], return_when=asyncio.FIRST_COMPLETED)

@@ -29,6 +29,7 @@ from refbank.memory import read_available_memory_bytes, release_free_memory
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import PartType
+from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.local.memory import MemoryGuard
 from refbank.scoring.local.resources import (
     ResourceError,
@@ -283,6 +284,10 @@ class StationReplica:
         except NotFoundError:
             await self._check_cluster()
             await self._discard_versions()
+            raise
+        except ForeignClusterError as error:
+            if not isinstance(error, NodeUnreachableError):  # A majority of the endpoints says so.
+                self._binding.is_refused = True
             raise
         if notice.cluster != self._binding.identity or self._binding.is_refused:
             await self._check_cluster()

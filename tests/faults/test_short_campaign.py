@@ -20,7 +20,7 @@ def assert_promises_hold(tmp_path, options, fault_names):
     return report
 
 
-def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names):
+def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names, node_count=5):
     probe = "from refbank.testing.faults.sandbox import *; n = Network(); n.add_host('probe')"
     command = [*get_sandbox_prefix(), sys.executable, "-c", f"{probe}; n.heal_partitions()"]
     if subprocess.run(["env", *command], capture_output=True).returncode != 0:
@@ -28,7 +28,7 @@ def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names):
     result = subprocess.run(
         [
             *(sys.executable, "-m", "refbank.testing.faults", "campaign", tmp_path),
-            *(f"--first-seed={seed}", "--run-count=1"),
+            *(f"--first-seed={seed}", "--run-count=1", f"--node-count={node_count}"),
             *(f"--fault={name}" for name in fault_names),
         ],
         capture_output=True,
@@ -151,7 +151,7 @@ class TestFailingDisks:
 class TestStationReplicasWithoutNetwork:
     def test_promises_hold(self, tmp_path):
         fault_names = ["retract_while_line_is_cut_off", "fill_line_disk", "switch_scoring_modes"]
-        assert_promises_hold_in_sandbox(tmp_path, 14, fault_names)
+        assert_promises_hold_in_sandbox(tmp_path, 14, fault_names, node_count=3)
 
 
 @pytest.mark.skipif(not can_mount_disks(), reason="loop devices need root")

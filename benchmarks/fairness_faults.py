@@ -143,7 +143,7 @@ FAULTS = {
 def run_fault(name, station, cores, pipe):
     """Misbehave until `pipe` has a message, then send the outcomes."""
 
-    async def misbehave():
+    async def send_faulty_traffic():
         task = asyncio.create_task(FAULTS[name](station))
         pipe.send("started")
         await asyncio.to_thread(pipe.recv)
@@ -154,5 +154,5 @@ def run_fault(name, station, cores, pipe):
     os.sched_setaffinity(0, cores)
     file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_count, file_count))
-    uvloop.run(misbehave())
+    uvloop.run(send_faulty_traffic())
     pipe.send(station.outcomes)

@@ -1,6 +1,6 @@
 """A healthy station's verdicts before and after a faulty one contributes, on a local cluster.
 
-The faulty station syncs twice, and then sends its junk in 40 uploads of 8 rows. The last trial
+The faulty station syncs twice, and then sends its rows in 40 uploads of 8 rows. The last trial
 repeats a gain of 255 with `skip_review`, which shows what screening prevents.
 """
 
@@ -55,16 +55,16 @@ def measure_errors(station, normal_parts, defective_parts):
     return np.array(percentages)
 
 
-def send_junk(client, name, directory, station_id, create_junk, skip_review):
-    """Return the receipts of the junk that was acknowledged."""
+def send_faulty_rows(client, name, directory, station_id, create_faulty_rows, skip_review):
+    """Return the receipts of the faulty uploads that were acknowledged."""
     receipts, hours = [], iter(range(10**6))
     options = {"station_id": station_id, "state_directory": directory / name / station_id}
     with Station(client, name, clock=lambda: 3600.0 * next(hours), **options) as station:
         for _ in range(0 if skip_review else 2):
-            station.add_approved_patches(create_junk(20))
+            station.add_approved_patches(create_faulty_rows(20))
             receipts += station.sync_contributions(timeout_seconds=TIMEOUT_SECONDS)
-    uploads = np.split(create_junk(1)[:320], 40)
-    for sequence, rows in enumerate([create_junk(20)] * skip_review + uploads, 100):
+    uploads = np.split(create_faulty_rows(1)[:320], 40)
+    for sequence, rows in enumerate([create_faulty_rows(20)] * skip_review + uploads, 100):
         with contextlib.suppress(ReviewError):
             options = {"station_id": station_id, "sequence": sequence, "skip_review": skip_review}
             receipts.append(client.submit_contribution(name, rows, **options))
@@ -88,10 +88,12 @@ def run_trials(client, directory, workload_name, bank_name, options):
                 station.calibrate_threshold(calibration_parts, 0.05)
                 before = measure_errors(station, *test_parts)
 
-            def create_junk(image_count, fault=fault):
+            def create_faulty_rows(image_count, fault=fault):
                 return FAULTS[fault](rng, workload.sample_parts(1, image_count).reshape(-1, 256))
 
-            receipts = send_junk(client, name, directory, f"f{index}", create_junk, skip_review)
+            receipts = send_faulty_rows(
+                client, name, directory, f"f{index}", create_faulty_rows, skip_review
+            )
             for receipt in receipts:
                 client.wait_until_published(receipt)
             after = measure_errors(station, *test_parts) if receipts else before

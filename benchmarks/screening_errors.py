@@ -114,14 +114,15 @@ def summarize_patches(patches, index, threshold):
     return patches[extend_greedy(patches, distances, len(patches), threshold).selected_indices]
 
 
-def count_admitted_junk(ledger, screen, rng, patches, counts):
+def count_admitted_faults(ledger, screen, rng, patches, counts):
     """A known and a new station send each fault once whole, and in 40 uploads of 16 rows."""
-    for (fault, create_junk), station_index in itertools.product(FAULTS.items(), (0, 13)):
-        junk, influence = create_junk(rng, patches), screen.influences.pop(station_index, None)
+    for (fault, apply_fault), station_index in itertools.product(FAULTS.items(), (0, 13)):
+        faulty_rows = apply_fault(rng, patches)
+        influence = screen.influences.pop(station_index, None)
         counts[fault, "uploads"] += 1
-        counts[fault, "passed"] += screen.find_suspicion(station_index, junk) is None
+        counts[fault, "passed"] += screen.find_suspicion(station_index, faulty_rows) is None
         with ledger.undo_uploads():
-            for rows in np.split(rng.permutation(junk)[:640], 40):
+            for rows in np.split(rng.permutation(faulty_rows)[:640], 40):
                 if screen.find_suspicion(station_index, rows) is None:
                     ledger.add_upload(station_index, rows)
                     counts[fault, "small rows"] += len(rows)
@@ -166,7 +167,7 @@ def simulate_bank(job):
             screen.refit_reference()
             if round_index in (0, options.round_count - 1):
                 patches = workload.sample_parts(0, 2).reshape(-1, 256)
-                count_admitted_junk(ledger, screen, rng, patches, counts[rule])
+                count_admitted_faults(ledger, screen, rng, patches, counts[rule])
     return counts
 
 

@@ -292,6 +292,6 @@ def test_search_is_charged_to_its_caller_and_stops_without_it(
 
 def test_only_a_node_may_name_another_caller(gateway_cluster, connect):
     stream = open_stream(connect(gateway_cluster), gateway_cluster.admin_token)
-    caller = {"credential_id": "victim", "role": "station", "subject": "s"}
+    caller = {"credential_id": "other", "role": "station", "subject": "s"}
     stream.sendall(encode_frame(create_noise(1, 1), "noise", caller=caller))
     assert read_reply(stream)["error"]["code"] == "authentication"

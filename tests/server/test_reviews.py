@@ -110,13 +110,13 @@ def test_rejection_frees_the_storage_and_is_final(bank):
     client, name = bank.client, bank.name
     rows, contribution_id = bank.hold_upload()
     _, other_id = bank.hold_upload(station_id="s2")
-    with pytest.raises(errors.HeldForReviewError) as twin:  # The same vectors have another blob.
+    with pytest.raises(errors.HeldForReviewError) as duplicate:  # It has another blob.
         bank.send_rows(rows, station_id="s3")
     wait_until(lambda: len(bank.list_held_blobs()) == 9)
     rejected = client.reject_contribution(name, contribution_id, reason="gain")
     assert (rejected.rejection.rejected_by, rejected.rejection.reason) == ("admin", "gain")
     assert client.reject_contribution(name, contribution_id, reason="again") == rejected
-    assert bank.list_held_ids() == [other_id, twin.value.contribution_id]
+    assert bank.list_held_ids() == [other_id, duplicate.value.contribution_id]
     assert len(bank.list_held_blobs()) == 6
     for call in (
         lambda: bank.send_rows(rows),
@@ -127,7 +127,7 @@ def test_rejection_frees_the_storage_and_is_final(bank):
             call()
     with pytest.raises(errors.ConflictError, match="rejected"):
         client.approve_contribution(name, contribution_id)
-    assert client.approve_contribution(name, twin.value.contribution_id).station_id == "s3"
+    assert client.approve_contribution(name, duplicate.value.contribution_id).station_id == "s3"
     assert bank.send_rows(create_healthy_rows(), sequence=2).sequence == 2
     with pytest.raises(errors.NotFoundError):
         client.reject_contribution(name, "unknown")
@@ -199,13 +199,13 @@ def test_one_sequence_is_either_held_or_acknowledged(bank):
 
 
 def test_quota_holds_under_concurrent_uploads_and_affects_nothing_else(bank):
-    def send_junk(sequence):
+    def send_faulty_rows(sequence):
         with pytest.raises(errors.HeldForReviewError) as caught:
             bank.send_rows(1000 * create_healthy_rows(), sequence)
         return caught.value
 
     with ThreadPoolExecutor(4) as pool:
-        refusals = list(pool.map(send_junk, range(MAX_HELD_COUNT_PER_STATION + 8)))
+        refusals = list(pool.map(send_faulty_rows, range(MAX_HELD_COUNT_PER_STATION + 8)))
     unstored = [error for error in refusals if isinstance(error, errors.ReviewQuotaError)]
     assert (len(bank.list_held_ids()), len(unstored)) == (MAX_HELD_COUNT_PER_STATION, 8)
     with pytest.raises(errors.NotFoundError):

@@ -51,12 +51,12 @@ def sample_uploads(mixture, station_count):
 
 @pytest.mark.parametrize("station_count", [1, 4])
 @pytest.mark.parametrize("profile", PROFILES)
-def test_junk_is_held_and_healthy_uploads_pass(profile, station_count):
+def test_faulty_uploads_are_held_and_healthy_uploads_pass(profile, station_count):
     mixture = Mixture(profile, 0, 7)
     uploads, healthy = sample_uploads(mixture, station_count), mixture.sample_patches(2000, 9, 1)
     noise = RNG(0).standard_normal(healthy.shape, np.float32)
-    for junk in (healthy * 0.001, healthy * 10, healthy * 1e15, healthy[:1] * 0, noise):
-        assert is_held(uploads, 9, junk)
+    for faulty in (healthy * 0.001, healthy * 10, healthy * 1e15, healthy[:1] * 0, noise):
+        assert is_held(uploads, 9, faulty)
     assert is_held(uploads, 9, healthy.mean(axis=0) + healthy.std(axis=0) * noise)
     assert is_held(uploads, 9, np.concatenate([healthy, healthy[:300] * 255]))
     assert is_held(uploads, 9, healthy[:1] + 50 + 0.01 * noise)  # one mode, but a large one
@@ -73,13 +73,13 @@ def test_junk_is_held_and_healthy_uploads_pass(profile, station_count):
 
 
 @pytest.mark.parametrize("station_index", [0, 1])
-def test_junk_in_small_uploads_is_bounded(station_index):
-    """The junk that passes must not become the measure of the next upload."""
+def test_faulty_rows_in_small_uploads_are_bounded(station_index):
+    """The faulty rows that pass must not become the measure of the next upload."""
     uploads, influence = sample_uploads(Mixture("overlapping", 0), 1), Influence()
     for seed in range(20):
-        junk = RNG(seed).standard_normal((8, 256), np.float32)
-        if not isinstance(outcome := screen_upload(uploads, station_index, junk, influence), str):
-            uploads, influence = [*uploads, (station_index, junk)], outcome
+        faulty = RNG(seed).standard_normal((8, 256), np.float32)
+        if not isinstance(outcome := screen_upload(uploads, station_index, faulty, influence), str):
+            uploads, influence = [*uploads, (station_index, faulty)], outcome
     assert len(uploads) == 1 + 4
     assert "earlier uploads" in outcome
 

@@ -26,7 +26,7 @@ class Selection:
         pattern = self.station_pattern
         return pattern if pattern is not None and set(pattern).isdisjoint("*?[") else None
 
-    def matches(self, station_id: str, unix_seconds: float) -> bool:
+    def includes_upload(self, station_id: str, unix_seconds: float) -> bool:
         return (
             fnmatch.fnmatchcase(station_id, self.station_pattern or "*")
             and (self.since is None or self.since <= unix_seconds)

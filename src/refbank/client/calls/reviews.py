@@ -40,7 +40,7 @@ class ReviewCalls(LedgerCalls):
         held = await self._request_ledger(
             part_type, "GET", path, list[HeldContribution], timeout_seconds
         )
-        return [item for item in held if selection.matches(item.station_id, item.held_at)]
+        return [item for item in held if selection.includes_upload(item.station_id, item.held_at)]
 
     async def approve_contribution(
         self,
@@ -98,7 +98,7 @@ class ReviewCalls(LedgerCalls):
         return [
             record
             for record in records
-            if selection.matches(record.receipt.station_id, record.receipt.acknowledged_at)
+            if selection.includes_upload(record.receipt.station_id, record.receipt.acknowledged_at)
         ]
 
     async def retract_contributions(

@@ -224,7 +224,7 @@ class _Session:
             reply, status = (ShardReply(error=refusal), []), error.http_status
         finally:
             self._stream.on_cancellation = None
-        # A hedged request whose twin has answered is not a failure of this node.
+        # A hedged request that another node has answered is not a failure of this one.
         if not self._stream.is_cancelled:
             seconds = 0.0 if started_at is None else time.perf_counter() - started_at
             record_request(SHARD_SCORES_PATH, status, seconds)

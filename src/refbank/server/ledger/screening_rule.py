@@ -1,9 +1,9 @@
 """Decides whether an upload is held for review. No I/O.
 
-Junk harms a bank by the rows that it displaces: one for each of its rows that is far from the bank
-and from the others. So an upload costs one for each *mode*, a group of outliers that are close to
-each other, and each station has a limit on the sum of its costs. journal/screening-rule.md has the
-error rates of these constants, and of the rules that lost.
+A faulty upload displaces one bank row for each of its rows that is far from the bank and from the
+others. So an upload costs one for each *mode*, a group of outliers that are close to each other,
+and each station has a limit on the sum of its costs. journal/screening-rule.md has the error rates
+of these constants, and of the alternative rules.
 """
 
 from __future__ import annotations

@@ -107,18 +107,18 @@ def form_stale_majority(testbed: FaultTestbed) -> None:
     those is up, because otherwise no protocol could detect the loss.
     """
     lagging = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
-    victim, observer, *others = testbed.list_other_nodes(lagging)
-    backup_directory = _back_up_disk(testbed, victim) if testbed.rng.random() < 0.5 else None
-    logger.info("victim %d has backup %s; observer %d", victim, backup_directory, observer)
+    target, observer, *others = testbed.list_other_nodes(lagging)
+    backup_directory = _back_up_disk(testbed, target) if testbed.rng.random() < 0.5 else None
+    logger.info("target %d has backup %s; observer %d", target, backup_directory, observer)
     testbed.kill_nodes(lagging)
     testbed.expect_publishing()
     with testbed.allow_lost_quorum():
-        testbed.kill_nodes([victim, *others, *([] if backup_directory else [observer])])
-        replace_content(testbed.cluster.get_data_directory(victim), backup_directory)
-        testbed.start_nodes([victim, *lagging])
+        testbed.kill_nodes([target, *others, *([] if backup_directory else [observer])])
+        replace_content(testbed.cluster.get_data_directory(target), backup_directory)
+        testbed.start_nodes([target, *lagging])
         if backup_directory is None:
             time.sleep(8.0)
-            testbed.expect_no_acknowledgement([victim, *lagging])
+            testbed.expect_no_acknowledgement([target, *lagging])
             testbed.start_nodes([observer])
     testbed.expect_publishing()
     testbed.start_nodes(testbed.nodes)

@@ -154,12 +154,12 @@ def reboot_silently(testbed: FaultTestbed) -> None:
     testbed.kill_nodes(absent)
     testbed.expect_publishing()
     merger = targets.stop_active_merger(testbed, ["publish-after-merge"])
-    victim = testbed.rng.choice(testbed.list_other_nodes([*absent, merger]))
-    os.kill(testbed.cluster.get_process_id(victim), signal.SIGSTOP)  # Its etcd keeps running.
+    target = testbed.rng.choice(testbed.list_other_nodes([*absent, merger]))
+    os.kill(testbed.cluster.get_process_id(target), signal.SIGSTOP)  # Its etcd keeps running.
     testbed.cluster.resume_node(merger)
     time.sleep(0.3)
-    testbed.network.reset_host(f"node-{victim}")
-    testbed.kill_nodes([victim])
-    testbed.start_nodes([victim])
+    testbed.network.reset_host(f"node-{target}")
+    testbed.kill_nodes([target])
+    testbed.start_nodes([target])
     testbed.expect_publishing()
     testbed.start_nodes(absent)

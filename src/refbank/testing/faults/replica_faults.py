@@ -91,16 +91,16 @@ def lose_sharing_station(testbed: FaultTestbed) -> None:
     """A station hangs, and then one dies, while it holds the PC's lock on a download."""
     with run_line_pc(testbed) as line:
         for is_killed in (False, True):
-            victim, other = testbed.rng.sample(line.replica_stations, 2)
-            with victim.allow_lost_verdicts():  # A pause can outlast a part's timeout.
-                _stop_at_failpoint(line, victim, "download-before-commit")
+            target, other = testbed.rng.sample(line.replica_stations, 2)
+            with target.allow_lost_verdicts():  # A pause can outlast a part's timeout.
+                _stop_at_failpoint(line, target, "download-before-commit")
                 if is_killed:
-                    victim.kill_process()
+                    target.kill_process()
                 line.expect_catching_up([other])
                 if is_killed:
-                    victim.start_process()
+                    target.start_process()
                 else:
-                    victim.send_signal(signal.SIGCONT)
+                    target.send_signal(signal.SIGCONT)
                 line.expect_catching_up()
 
 
@@ -123,13 +123,13 @@ def _publish_until_compacted(testbed: FaultTestbed) -> None:
 def compact_under_line(testbed: FaultTestbed) -> None:
     """One station follows a compaction. The other hangs in an earlier update, and then resumes."""
     with run_line_pc(testbed) as line:
-        victim, other = testbed.rng.sample(line.replica_stations, 2)
-        with victim.allow_lost_verdicts():
-            _stop_at_failpoint(line, victim, testbed.rng.choice(UPDATE_FAILPOINTS))
+        target, other = testbed.rng.sample(line.replica_stations, 2)
+        with target.allow_lost_verdicts():
+            _stop_at_failpoint(line, target, testbed.rng.choice(UPDATE_FAILPOINTS))
             _publish_until_compacted(testbed)
             line.expect_catching_up([other])
-            victim.send_signal(signal.SIGCONT)
-            victim.expect_judgment()
+            target.send_signal(signal.SIGCONT)
+            target.expect_judgment()
         line.expect_catching_up()
         line.expect_offline_restart(line.replica_stations)
 

@@ -36,3 +36,7 @@ The runs were stopped after 48 minutes on three to four cores. Of 129 tests, 121
 and 120 each for V1, N2 and V2, and none had failed. The others are tests of whole profiles and of
 separators on 24,000 rows. The kernel check, which has separators, passed on all four. These runs
 preceded the subsets of search-far-data.md and the check's final patches, which change no kernel.
+
+The default selection is now 41 tests without large trainings: the vector operations, the kernel
+check, cancellation and the small exactness tests. From an empty kernel cache it passed in 7.4 minutes
+for Cortex-A78AE and 8.0 for Neoverse V1, of which about 4.5 are compilation.

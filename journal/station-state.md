@@ -20,7 +20,8 @@ so the tail is an upper bound on the interference. None was refused.
 
 ## Selection in passes
 
-Up to 128 MiB of uncovered patches, the selection is exact farthest-first. For more:
+Up to 128 MiB of uncovered patches, the selection is exact farthest-first; wide rows now get a
+[larger pool](station-first-sync.md). For more:
 
 - *Exact lazy greedy* (not built) loads the farthest candidates and selects while they outrank all
   others. With an empty bank every distance is infinite, so a pass over 5.9 GB yields one point.

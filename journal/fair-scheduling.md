@@ -81,3 +81,80 @@ which closed their connections.
 Each made a test fail: the guard against serving drafts (`test_version_selection.py`, directly and on a
 cluster stopped between staging and commit), the version floor, the delay, pausing, cancelling the
 kernels, and the gateway's naming of its caller.
+
+## On a machine without other work
+
+A 32-core AMD EPYC virtual machine, whose host had other tenants. Four clusters ran at once, each on 8
+cores: `fairness.py --tls --period-seconds 5 --round-count 3`. No run refused a healthy part or gave a
+wrong distance. The ratios are those of the worse part type. Two stalled bodies cost nothing, so that
+row shows the noise. One more run of the two-run rows timed out in each column.
+
+| Fault | 3609854 | 0de5f08 |
+| --- | --- | --- |
+| Gain 1,000 | 1.00, 1.43 | 1.41, 1.55 |
+| Flood of parts | 3.58, 2.89, 2.36 | 1.53, 1.83, 1.10 |
+| Flood over HTTP | 3.84, 2.04, 2.42 | 1.71, 1.74, 1.68 |
+| Flood of bulk calls | 1.36, 1.50 | 1.23, 1.35 |
+| Abandoned calls | 1.50, 0.95, 1.59 | 1.47, 1.87, 1.95 |
+| 2 stalled bodies of each kind | 0.96, 1.76, 1.41 | 0.99, 1.16, 1.03 |
+| 100 of each kind | 1.50, 1.19 | 1.52, 1.80 |
+| Idle connections | 1.24, 1.02 | 1.04, 0.86 |
+
+The columns are from different virtual machines, and the second one's host was busier at first. In 5 s
+the faulty process opened only 250 to 450 TLS connections in all, so the last two rows are milder than
+their names.
+
+**A wrong guess.** The overloaded machine had pointed at bulk calls and idle connections, and had passed
+both floods of parts. It was the reverse. Four changes followed:
+
+- **A.** An excessive search leaves a thread free in addition to those of ordinary searches. Before, one
+  ordinary search, one of the flood and the event loop shared two cores.
+- **B.** A credential with more searches than a line has cameras is excessive at once, not after about
+  1 s. Its own first searches no longer hide its neighbors.
+- **C.** Its frames take turns, one in an iteration of the event loop.
+- **D.** The utilization in a reply omits excessive searches. Clients weigh a node by the cube of its
+  idle share, so they crowded onto whichever node the flood loaded least. The sign was that a flood
+  raised the p50 by 10% on one node, and by 70% on three.
+
+Disturbed p50 and p99 in ms, with periods of 4 s. Undisturbed, they were about 30 and 70 to 140. Every
+variant has B's second half.
+
+| | Parts, 3 nodes | Parts, 1 node | HTTP, 3 nodes | HTTP, 1 node |
+| --- | --- | --- | --- | --- |
+| None | 74, 633; 58, 295 | 47, 116 | 60, 180 | 41, 163 |
+| A | 52, 258 | | 49, 198 | |
+| B | 66, 169 | | 63, 198 | |
+| C | | 47, 125 | | |
+| A, B | 60, 241; 50, 162 | 39, 107 | 48, 205 | 38, 217 |
+| A, B, C | 57, 209; 49, 139 | 38, 143 | | |
+| All | 40, 137 | | 33, 122 | |
+| All, without TLS (22, 62 undisturbed) | 24, 120 | | 21, 159 | |
+
+A and D lower the median. C's gain is within the noise. A costs the flood 15 to 20% of its throughput,
+and its own calls are refused more often. A legitimate credential of many stations pays the same while
+another credential is active.
+
+**What remains.** Without TLS the median no longer moves, so I infer that the onset sets the p99: the
+handshakes, the first 8 searches, HTTP bodies, which take no turns, and the first 0.1 s of each far
+search, of which abandoned calls start four on every node at once. I did not measure them apart.
+
+### Normal load against 0.2.0
+
+`cluster_scoring.py --capacity 200000` with fixed rates instead of its ramp, and one shared credential.
+Both releases ran at the same time on 16 cores each, and changed sides in the second run.
+
+| | 7eaa334 | 0de5f08 |
+| --- | --- | --- |
+| 400 parts/s: parts per core-second | 90, 83, 92 | 66, 80, 81 |
+| p99, ms | 52, 51, 51 | 74, 63, 63 |
+| 630 parts/s: parts per core-second | 77, 71, 76 | 75, 69, 71 |
+| p99, ms | 103, 103, 106 | 131, 114, 152 |
+| Served of 1,400 parts/s | 730, 656, 931 | timed out, 614, 570 |
+
+An earlier pair with the ramp peaked at 920 parts/s for 7eaa334 and 638 for a76c861. The side that ends
+or starts a phase first has the machine's memory and sibling threads to itself, which inflates the
+differences, but every pair favors 0.2.0. **The cause is not found.** The bare searches were equal
+(164 to 179 parts/s). With the scheduler's shortcut extended to a busy node, one node's event loop took
+0.56 to 0.84 ms a part against 0.55 to 1.01. Three nodes on a loaded machine took 1.6 to 2.4 ms against
+1.4 to 1.7, and 27 ms a second each when idle against 19. Next to examine: the idle loops, the cost of a
+probe, the pool's 20 ms timer, and searches that rotate over more threads than cores.

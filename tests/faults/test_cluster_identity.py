@@ -311,7 +311,7 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                         wait_until(
                             lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
                         )
-                    else:  # The replica bridges the time until the restore.
+                    else:  # Only one of the two endpoints is foreign.
                         assert station.inspect_part(DEFECT).reason is None
                     run_on_cluster(cluster, "restore", tmp_path / backup_name, "--keep-credentials")
                     if len(cluster_ids) == 2:

@@ -24,7 +24,7 @@ from refbank.banks.segments import ArrayExtent, decode_segment_header
 from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, build_base, encode_base
 from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.memory import read_available_memory_bytes
+from refbank.memory import read_available_memory_bytes, release_free_memory
 from refbank.scoring.local.downloads import Download, RemoteBlob, WrongBytesError
 from refbank.scoring.local.threads import run_at_low_priority
 from refbank.storage.blobs import BlobStore
@@ -155,6 +155,7 @@ class Reconstructor:
             return False
 
         def rebuild_base() -> None:
+            release_free_memory()  # what earlier rebuilds and deltas have left adds to the peak
             index = build_base(rows.read_vectors, np.sort(ids), sample_ids, self._thread_count)
             with closing(self._blobs.create_writer()) as writer:
                 for chunk in encode_base(index, sample_ids):

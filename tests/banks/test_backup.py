@@ -49,6 +49,7 @@ def test_a_restored_cluster_continues_above_every_version(
         client.create_part_type("empty", 16, 200)
         first_receipt, _ = publish_vectors(client, 1)
         assert run_command(cluster, "backup", backup)[0] == 0
+        assert "its own backup" in run_command(cluster, "restore", backup)[1]
         blobs = open_backup_blobs(backup, "panel")
         first = client.get_manifest("panel")
         path = blobs.get_path(read_ledger_chunk(blobs, first.ledger).entries[0].contribution.blob)

@@ -37,6 +37,7 @@ from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Credential
 from refbank.storage.blobs import MissingBlobError
 
@@ -180,6 +181,10 @@ def run_restore_command(
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
     index = read_backup_index(directory)
     with open_client(config) as client:
+        if index.cluster and index.cluster.cluster_id == get_cluster_id(
+            client.fetch_cluster_identity()
+        ):
+            raise ConflictError(f"the cluster is not empty: {directory} is its own backup")
         remaining = {entry.part_type.name: entry for entry in index.entries}
         for name in (part_type.name for part_type in client.list_part_types()):
             if name in remaining and find_manifest(client, name) is None:

@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.ledger import Receipt
-from refbank.protocol.scores import ScoreResult
 from refbank.station import Station
+from refbank.station.replica_status import ScoringPath
 from refbank.testing.faults import audit
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
 from refbank.testing.faults.part_types import INSPECTED
@@ -22,20 +21,24 @@ from refbank.vectors import Vectors
 
 _DEFECT_NORM = 100.0  # far from every other vector of the workload
 _MAX_SYNC_COUNT = 20
+_SCORING_PATHS: tuple[ScoringPath, ...] = ("cluster", "local")
 
 logger = logging.getLogger(__name__)
 
 
 class _InterruptedClient(RecordingClient):
-    """Runs `interruption` once, before the next score: after a sync has read the ledger."""
+    """Runs `interruption` once, after a sync has read the ledger and before it scores.
+
+    A sync raises its client's floor at that point, whether it scores locally or on the cluster.
+    """
 
     interruption: Callable[[], None] | None = None
 
-    def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
+    def raise_floor(self, part_type: str, version: int, digest: str) -> None:
         interruption, self.interruption = self.interruption, None
         if interruption is not None:
             interruption()
-        return super().score_patches(part_type, patches, **options)
+        super().raise_floor(part_type, version, digest)
 
 
 def _sync_until_sent(client: RecordingClient, station: Station) -> list[Receipt]:
@@ -63,15 +66,18 @@ def _expect_absence(client: RecordingClient, defect: Vectors) -> None:
         raise audit.PromiseError("retraction", description)
 
 
-def _retract_one_defect(testbed: FaultTestbed, client: _InterruptedClient, moment: str) -> None:
+def _retract_one_defect(
+    testbed: FaultTestbed, client: _InterruptedClient, moment: str, scoring: ScoringPath
+) -> None:
     admin, rng = testbed.client, np.random.default_rng(testbed.rng.getrandbits(32))
     direction = rng.normal(size=(1, INSPECTED.dimension))
     defect = (_DEFECT_NORM * direction / np.linalg.norm(direction)).astype(np.float32)
     station_id = f"retracting-{testbed.rng.getrandbits(32):08x}"
     directory = testbed.directory / "stations" / station_id
     with Station(
-        client, INSPECTED.name, station_id=station_id, state_directory=directory
+        client, INSPECTED.name, station_id=station_id, state_directory=directory, scoring=scoring
     ) as station:
+        station.wait_until_ready(timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
         station.add_approved_patches(defect)
         (receipt,) = _sync_until_sent(admin, station)
         admin.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
@@ -96,6 +102,7 @@ def _retract_one_defect(testbed: FaultTestbed, client: _InterruptedClient, momen
             retract_defect()
         for _ in range(2):
             _sync_until_sent(admin, station)
+            assert client.interruption is None, "the sync did not reach the retraction"
             _expect_absence(admin, defect)
 
 
@@ -115,6 +122,7 @@ def retract_during_sync(testbed: FaultTestbed) -> None:
         ) as client,
         audit.require_success("P5", "syncing during a retraction"),
     ):
-        for moment in testbed.rng.sample(moments, len(moments)):
-            _retract_one_defect(testbed, client, moment)
+        trials = list(itertools.product(moments, _SCORING_PATHS))
+        for moment, scoring in testbed.rng.sample(trials, len(trials)):
+            _retract_one_defect(testbed, client, moment, scoring)
     testbed.expect_publishing()

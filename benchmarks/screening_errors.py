@@ -34,6 +34,7 @@ RULES = {
     "noise from 1.3": {"_NOISE_FACTOR": 1.3},
     "no noise test": {"_MINOR_SHARE_FACTOR": np.inf},
     "not whitened": {"_SHRINKAGE": 100.0},
+    "never preliminary": {"_PRELIMINARY_ROW_COUNT": 0},
     "no margin": {"_MARGIN": 0.0},
     "no tolerated share": {"_TOLERATED_SHARE": 0.0},
     "one vote": {"_VOTE_COUNT": 1},
@@ -108,9 +109,8 @@ def sample_sync(workload, rng, station_index, progress, drift):
 
 
 def summarize_patches(patches, index, threshold):
-    if not threshold:
-        return patches
-    distances = index.search(patches)[0]
+    """Return the uncovered patches in farthest-first order, as a station does."""
+    distances = index.search(patches)[0] if threshold else np.full(len(patches), np.inf)
     return patches[extend_greedy(patches, distances, len(patches), threshold).selected_indices]
 
 

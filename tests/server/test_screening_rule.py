@@ -5,6 +5,7 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE
+from refbank.coreset import select_greedy
 from refbank.server.ledger.screening_rule import (
     AcceptedRows,
     Assessment,
@@ -121,6 +122,20 @@ def test_repeated_rows_do_not_narrow_the_reference():
     mixture = Mixture("overlapping", 0)
     rows = np.tile(mixture.sample_patches(400, 0, 0), (4, 1))
     assert not is_held([(0, rows), (1, rows)], 2, mixture.sample_patches(2000, 2, 0))
+
+
+def test_first_summary_of_few_images_holds_no_other_image():
+    """Each image varies along few axes of a common spectrum, as real features do."""
+    rng, spectrum = RNG(0), np.arange(1, 257) ** -0.6
+
+    def sample_images(count):
+        bases = rng.standard_normal((count, 20, 256)) * spectrum
+        return (1 + rng.standard_normal((count, 784, 20)) @ bases).reshape(-1, 256).astype("f4")
+
+    rows = sample_images(3)
+    uploads, others = [(0, rows[select_greedy(rows, len(rows))])], sample_images(3)
+    assert not is_held(uploads, 1, others)
+    assert is_held(uploads, 1, others * 10)
 
 
 def test_few_or_repeated_rows_are_no_reference():

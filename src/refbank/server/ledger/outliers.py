@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,6 +25,8 @@ _QUANTILE = 0.9
 _FAR_FACTOR, _NORM_FACTOR = 1.75, 1.5
 _NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.15, 1.75
 _MODE_FACTOR = 1.6  # the radius of a mode
+_RAW_NORM_FACTOR = 1.35
+_WHITE_NORM_RATIO = 0.8  # of the two halves of the axes; 1 for white noise
 _BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
 _MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
 
@@ -66,6 +69,7 @@ def select_evenly(rows: NDArray[Any], count: int) -> NDArray[Any]:
 class _Whitening:
     center: NDArray[np.float64]
     matrix: NDArray[np.float64]
+    deviations: NDArray[np.float64]  # by which each whitened axis was divided, ascending
 
     @classmethod
     def fit(cls, samples: list[Vectors]) -> _Whitening:
@@ -86,7 +90,7 @@ class _Whitening:
         variances, axes = np.linalg.eigh(rows.T @ rows / len(rows))
         # The second term keeps a small sample's missing directions from being magnified.
         variances += (_SHRINKAGE + dimension / len(rows)) * (variances.mean() or 1.0)
-        return cls(center, projection @ axes / np.sqrt(variances))
+        return cls(center, projection @ axes / np.sqrt(variances), np.sqrt(variances))
 
     def transform_rows(self, rows: Vectors) -> Vectors:
         coordinates = np.clip((rows - self.center) @ self.matrix, -_MAX_COORDINATE, _MAX_COORDINATE)
@@ -94,10 +98,15 @@ class _Whitening:
         return whitened
 
 
+def _split_norms(rows: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return each row's norm on the low-variance half of the axes, and on the other half."""
+    half = rows.shape[1] // 2
+    return _compute_norms(rows[:, :half]), _compute_norms(rows[:, half:])
+
+
 def _compute_minor_shares(rows: Vectors) -> NDArray[np.float64]:
     """Return the share of each whitened row's square that lies on the low-variance axes."""
-    minor_norms = _compute_norms(rows[:, : rows.shape[1] // 2])
-    major_norms = _compute_norms(rows[:, rows.shape[1] // 2 :])
+    minor_norms, major_norms = _split_norms(rows)
     return (minor_norms / np.maximum(major_norms, 1.0)) ** 2
 
 
@@ -132,11 +141,13 @@ class Reference:
     whitening: _Whitening
     rows: Vectors  # whitened
     usual: Measures
+    usual_raw_norm: float  # from the center, without whitening
     blank_norm: float
     sample_count: int
+    is_preliminary: bool
 
     @classmethod
-    def fit(cls, samples: list[Vectors]) -> Reference | None:
+    def fit(cls, samples: list[Vectors], *, is_preliminary: bool) -> Reference | None:
         """Return None if `samples` have too few distinct rows.
 
         Each sample is of other stations, in ledger order, and has one vote on what is usual. So a
@@ -147,24 +158,41 @@ class Reference:
         ]
         if sum(map(len, samples)) < _MIN_ROW_COUNT:
             return None
-        # Neighbors in the ledger are often of one image. So each sample's newer half stands in for
-        # an upload: it has no part in the whitening, and is measured against the other rows.
+        # Each half of a sample stands in for an upload, and the more unusual one counts. In rows of
+        # whole images that is the newer half, which has no part in the whitening. In a summary,
+        # whose rows are in farthest-first order, it is the older one.
         whitening = _Whitening.fit([sample[: len(sample) // 2] for sample in samples])
         rows, votes = whitening.transform_rows(np.concatenate(samples)), []
         for sample, end in zip(samples, np.cumsum(list(map(len, samples))), strict=True):
-            start = end - len(sample) // 2
-            probes = select_evenly(rows[start:end], _CALIBRATION_COUNT // len(samples))
-            measures = _measure_rows(probes, rows[:start], rows[end:])
-            votes.append([np.quantile(values, _QUANTILE) for values in measures])
+            quantiles = []
+            for start, stop in pairwise([end - len(sample), end - len(sample) // 2, end]):
+                probes = select_evenly(rows[start:stop], _CALIBRATION_COUNT // len(samples))
+                measures = _measure_rows(probes, rows[:start], rows[stop:])
+                quantiles.append(np.quantile(measures, _QUANTILE, axis=1))
+            votes.append(np.max(quantiles, axis=0))
         usual = Measures(*map(_compute_lower_median, zip(*votes, strict=True)))
         # In few dimensions, the distance to the nearest row is about 0.
         usual = usual._replace(distance=max(usual.distance, 0.1 * usual.norm, 0.01))
         norms = [np.quantile(_compute_norms(sample), 0.01) for sample in samples]
         blank_norm = _BLANK_NORM_FACTOR * _compute_lower_median(norms)
-        return cls(whitening, rows, usual, blank_norm, len(samples))
+        splits = np.split(rows * whitening.deviations, np.cumsum(list(map(len, samples)))[:-1])
+        raw_norms = [np.quantile(_compute_norms(split), _QUANTILE) for split in splits]
+        return cls(
+            whitening,
+            rows,
+            usual,
+            _compute_lower_median(raw_norms),
+            blank_norm,
+            len(samples),
+            is_preliminary,
+        )
 
     def find_outliers(self, probes: Vectors, neighbors: Vectors, margin: float) -> Outliers:
-        """Accepted `neighbors` count as reference rows. `margin` >= 1 raises the limits."""
+        """Accepted `neighbors` count as reference rows. `margin` >= 1 raises the limits.
+
+        The rows of few images span few directions, and whitening magnifies a new image's others.
+        So against a preliminary reference, an outlier must stand out without whitening too.
+        """
         rows, usual = self.whitening.transform_rows(probes), self.usual
         measures = _measure_rows(rows, self.rows, self.whitening.transform_rows(neighbors))
         # A rare cluster that the sample lacks is far from its rows, but has a usual norm.
@@ -172,13 +200,19 @@ class Reference:
         is_far &= measures.norm > margin * _NORM_FACTOR * usual.norm
         is_noise = measures.distance > _NOISE_FACTOR * usual.distance
         is_noise &= measures.minor_share > margin * _MINOR_SHARE_FACTOR * usual.minor_share
-        remaining, mode_sizes = rows[is_far | is_noise], []
+        is_outlier = is_far | is_noise
+        if self.is_preliminary:
+            raw_rows = rows * self.whitening.deviations
+            minor_norms, major_norms = _split_norms(raw_rows)
+            is_large = _compute_norms(raw_rows) > _RAW_NORM_FACTOR * self.usual_raw_norm
+            is_outlier &= is_large | (minor_norms > _WHITE_NORM_RATIO * major_norms)
+        remaining, mode_sizes = rows[is_outlier], []
         while len(remaining):
             is_covered = _compute_norms(remaining - remaining[0]) <= _MODE_FACTOR * usual.distance
             remaining = remaining[~is_covered]
             mode_sizes.append(np.count_nonzero(is_covered))
         return Outliers(
-            is_far | is_noise,
+            is_outlier,
             _compute_norms(probes) < self.blank_norm,
             measures.distance / usual.distance,
             np.array(mode_sizes, np.int64),

@@ -21,6 +21,7 @@ from refbank.vectors import VectorIds, Vectors
 _PROBE_COUNT = 512  # rows of an upload that are measured
 _REFERENCE_ROW_COUNT = 8192
 _OWN_ROW_COUNT = 2048
+_PRELIMINARY_ROW_COUNT = 100_000  # Fewer accepted rows may come from too few images.
 _VOTE_COUNT = 15  # stations beyond it share a vote
 _RECENT_ROW_COUNT = 400_000  # at most; half of the reference is recent, so that it follows drift
 _MARGIN = 0.5  # by which the limits of an outlier rise while there is one vote
@@ -78,7 +79,8 @@ class AcceptedRows:
         rows, stations = self._sample_rows(
             table, [row_count, recent_count], _REFERENCE_ROW_COUNT // 2
         )
-        return Reference.fit([rows[stations % _VOTE_COUNT == vote] for vote in range(_VOTE_COUNT)])
+        samples = [rows[stations % _VOTE_COUNT == vote] for vote in range(_VOTE_COUNT)]
+        return Reference.fit(samples, is_preliminary=row_count < _PRELIMINARY_ROW_COUNT)
 
     def sample_station(self, station_index: int) -> Vectors:
         """Return a sample of the station's newest rows: too many for its limit to fill."""
@@ -116,7 +118,7 @@ def assess_upload(
     # The fewer stations there are, the less they show of how stations differ.
     margin = 1 + _MARGIN / reference.sample_count
     assessments = [_assess_against(reference, vectors, own_rows, margin)]
-    if influence.is_approved and (own_reference := Reference.fit([own_rows])):
+    if influence.is_approved and (own_reference := Reference.fit([own_rows], is_preliminary=False)):
         assessments.append(_assess_against(own_reference, vectors, own_rows[:0], 1.0))
     return min(assessments, key=lambda assessment: assessment.cost)
 

@@ -130,6 +130,8 @@ class Reconstructor:
             return False
         manifests = stored[:1]
         with contextlib.suppress(UnavailableError):  # They may have left retention.
+            # These repeat the rows of the last skipped deltas, which are then assembled from them.
+            await self._fetch_blobs([d for shard in stored[0].shards for d in shard.deltas])
             while len(manifests) <= _ANCESTOR_COUNT and (digest := manifests[-1].previous_digest):
                 if all(shard.base in blobs for shard in manifests[-1].shards):
                     break

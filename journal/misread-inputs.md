@@ -8,7 +8,7 @@ point now converts through `vectors.convert_to_array` and checks the result.
 | --- | --- | --- |
 | Masked values | Omit those rows, or refuse | Refuse. Omitting shifts the indices of a verdict's distances, and a mask on one value has no meaning for a row |
 | `(B, C, H, W)` with W = C | Guess from the variances, warn, or refuse | Refuse, with the remedy. Both readings are valid, and a guess would fail silently |
-| `(C, H, W)` with W = C | The same | Refuse only where one part is expected. Elsewhere `(B, N, C)` with B = C is ordinary: 256 images of dimension 256 |
+| `(C, H, W)` with W = C | The same | Refuse. At first only where one part is expected, since 256 images of dimension 256 have that shape too; the independent check then got such a map into a bank |
 | `(B, N, C)` as one part | An aspect ratio, or the patch count of a part | The patch count, since a line-scan grid can be 8 x 784 |
 | `--grid 7 5` for `(5, 7, C)` | Reshape, or refuse | Refuse; the heat map was scrambled |
 | `out.csv`, `map.jpg` | Write that format, or refuse | Refuse before any work |

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.scores import ScoreResult
 from refbank.station.calibration import Calibrator
 
 
@@ -62,3 +63,14 @@ def test_verdict_equals_the_full_one_also_when_a_version_lowers_the_threshold(
         assert outcomes == {"pass", "fail"}
         verdict = station.inspect_part(line.export_bank(1)[:5], above_threshold_only=True)
         assert verdict.outcome == "not_inspected" and "incomplete" in verdict.reason
+
+
+def test_full_search_without_a_distance_does_not_pass(line, monkeypatch):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(50))
+    with line.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(9), 0.1)
+        finalize = ScoreResult.finalize
+        monkeypatch.setattr(ScoreResult, "finalize", lambda self, *_: finalize(self, None, 1e9))
+        verdict = station.inspect_part(line.sample_patches(20))
+    assert verdict.outcome == "not_inspected" and "without a distance" in verdict.reason

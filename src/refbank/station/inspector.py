@@ -113,6 +113,8 @@ class Inspector:
             result = _score_above_threshold(bank, part, top_count, threshold, options)
         else:
             result = bank.limit_timeout(options).score_live_patches(part, top_count=top_count)
+            if np.isnan(result.distances).all():  # Only the threshold mode reads that as a pass.
+                raise UnavailableError(f"version={result.version} was answered without a distance")
         if path == "cluster":
             self.binding.check_identity(bank.client.get_cluster_identity())
         verdict = Verdict(

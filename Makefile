@@ -40,7 +40,7 @@ test-alerts:
 	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
 
-# Each emulated CPU takes one core and about 10 minutes, so use `make -j3 test-arm`.
+# Each emulated CPU takes one core and 8 to 15 minutes, so use `make -j3 test-arm`.
 ARM_DIRECTORY ?= .tools/arm
 # Without dot products, with them (Jetson Orin), and with SVE too. scripts/run-on-arm has more.
 ARM_CPUS ?= cortex-a57 cortex-a78ae neoverse-v1

@@ -40,3 +40,4 @@ preceded the subsets of search-far-data.md and the check's final patches, which 
 The default selection is now 41 tests without large trainings: the vector operations, the kernel
 check, cancellation and the small exactness tests. From an empty kernel cache it passed in 7.4 minutes
 for Cortex-A78AE and 8.0 for Neoverse V1, of which about 4.5 are compilation.
+Cortex-A57, whose portable products take longer to compile, passed in 14.0 minutes.

@@ -26,6 +26,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import psutil
+from threadpoolctl import threadpool_limits
 
 from refbank import Client, Station
 from refbank.banks.compaction import MAX_CHANGED_FRACTION, needs_compaction
@@ -72,6 +73,7 @@ def search_part(part):
 
 def run_line(function, profile, first_index, part_count, stop_path=None):
     """Return each part's latency from its due time, its verdict's version, and the CPU seconds."""
+    threadpool_limits(1, "blas")  # The CPU time of the generator's threads would be counted.
     mixture, records, sampling_seconds = Mixture(profile, 0), [], 0.0
     started_at, cpu_started_at = time.perf_counter() + 0.1, time.process_time()
     for index in range(part_count) if part_count else itertools.count():

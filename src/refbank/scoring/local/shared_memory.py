@@ -3,6 +3,7 @@
 A mapping of the blob's file would be shared too, but a later change on the disk would reach the
 search unchecked, as a wrong distance or a crash. This memory has no file behind it, is verified by
 each station that maps it, and is freed when the last one unmaps it.
+See journal/station-replicas.md.
 """
 
 from __future__ import annotations

@@ -5,14 +5,16 @@ import contextlib
 import json
 import socket
 import struct
+from unittest import mock
 from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.frames import FrameStream
 from refbank.protocol.transport import NodeUnreachableError, Transport
-from refbank.server.api.shard_scores import OpenRequests
+from refbank.server.api.shard_scores import OpenRequests, _Session
 from refbank.testing import LocalCluster
 
 BANK = np.eye(4, dtype=np.float32)
@@ -147,3 +149,24 @@ async def test_requests_of_one_credential_take_turns_in_the_event_loop():
     await asyncio.gather(*map(resume_request, [*50 * ["faulty"], "healthy"]))
     assert resumed_ids.index("healthy") == 1
     assert requests.is_flooding("faulty") and not requests.is_flooding("healthy")
+
+
+@pytest.mark.parametrize(
+    ("credential_ids", "body_bytes", "expected_pause_count"),
+    [(["fleet"], 64, 0), (["other", "fleet"], 0, 0), (["other", "fleet"], 64, 1)],
+    ids=["only credential", "probe", "part beside another credential"],
+)
+async def test_only_parts_that_compete_with_another_credential_take_turns(
+    credential_ids, body_bytes, expected_pause_count
+):
+    requests, transport = OpenRequests(), mock.Mock()
+    for credential_id in 50 * credential_ids:
+        requests.add_request(credential_id)
+    stream = FrameStream(transport)
+    api, credential = mock.Mock(open_requests=requests), mock.Mock(credential_id="fleet")
+    session = _Session(api, stream, credential, mock.Mock())
+    with contextlib.closing(session._deadline):
+        stream.read_frame(session._record_piece)
+        stream.get_buffer(-1)[:] = struct.pack("<II", 16, body_bytes)
+        stream.buffer_updated(8)
+    assert transport.pause_reading.call_count == expected_pause_count

@@ -66,6 +66,11 @@ class FrameStream(asyncio.BufferedProtocol):
         self._is_writable.set()
         transport.set_protocol(self)
 
+    @property
+    def is_receiving_body(self) -> bool:
+        """Whether the incomplete frame has a body. A probe has none."""
+        return self._sizes is not None and self._sizes[1] > 0
+
     def _write_chunks(self, chunks: Sequence[bytes | memoryview]) -> None:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection is closed")

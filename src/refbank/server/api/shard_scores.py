@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import time
 
 import msgspec
@@ -41,6 +42,7 @@ from refbank.server.scoring.service import check_query
 
 # A connection then yields the event loop, which would otherwise read up to 32 buffers from it.
 _MAX_TURN_BYTES = 2**20
+_NEIGHBOR_SECONDS = 2.0  # a credential counts as active for this long after a request
 _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
 _EXTENSION_DECODER = msgspec.json.Decoder(Extension)
 _UPGRADE_RESPONSE = (
@@ -66,8 +68,14 @@ class OpenRequests:
     def __init__(self) -> None:
         self._counts: dict[str, int] = {}
         self._turns: dict[str, asyncio.Lock] = {}
+        # The credential of the last request, and when another one followed or preceded it.
+        self._last_id: str | None = None
+        self._alternated_at = -math.inf
 
     def add_request(self, credential_id: str) -> None:
+        if self._last_id not in (None, credential_id):
+            self._alternated_at = time.monotonic()
+        self._last_id = credential_id
         self._counts[credential_id] = self._counts.get(credential_id, 0) + 1
 
     def remove_request(self, credential_id: str) -> None:
@@ -77,7 +85,9 @@ class OpenRequests:
             self._turns.pop(credential_id, None)
 
     def is_flooding(self, credential_id: str) -> bool:
-        return self._counts[credential_id] > ORDINARY_SEARCH_COUNT
+        """Alone on a node, a credential is no flood: a whole fleet may share it."""
+        is_shared = time.monotonic() < self._alternated_at + _NEIGHBOR_SECONDS
+        return is_shared and self._counts[credential_id] > ORDINARY_SEARCH_COUNT
 
     async def wait_for_turn(self, credential_id: str) -> None:
         """Resume at most one of the credential's requests in an iteration of the event loop."""
@@ -157,7 +167,9 @@ class _Session:
         if not self._is_counted:
             self._is_counted = True
             self._open_requests.add_request(self._credential.credential_id)
-            if self._open_requests.is_flooding(self._credential.credential_id):
+            # A probe that waited for a turn would report an overload too late.
+            is_flooding = self._open_requests.is_flooding(self._credential.credential_id)
+            if is_flooding and self._stream.is_receiving_body:
                 self._turn_bytes = _MAX_TURN_BYTES
         self._deadline.record_bytes(byte_count)
         if self._refusal is None and not self._reservation.try_reserve_bytes(byte_count):

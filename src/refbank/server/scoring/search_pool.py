@@ -40,13 +40,32 @@ class SearchPool:
 
     def __init__(self, thread_count: int) -> None:
         self._queue = SearchQueue[PooledSearch](thread_count)
-        self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT, "scoring")
+        # An executor rotates over all its idle threads. With more of them than cores, each search
+        # would start on a thread that last ran on any core, so the extra ones are kept apart.
+        self._threads = ThreadPoolExecutor(thread_count, "scoring")
+        self._extra_threads = ThreadPoolExecutor(_MAX_THREAD_COUNT, "scoring-extra")
+        self._idle_thread_count = thread_count  # of `_threads`
         self._lock = threading.Lock()
         self._timer: asyncio.TimerHandle | None = None
 
     def create_forecast(self, flow: Flow, estimated_seconds: float) -> Forecast:
         with self._lock:
             return self._queue.create_forecast(flow, estimated_seconds, time.monotonic())
+
+    def _start_slice(self, function: Slice) -> None:
+        """Call it under the lock."""
+        if self._idle_thread_count:
+            self._idle_thread_count -= 1
+            self._threads.submit(self._run_counted_slices, function)
+        else:
+            self._extra_threads.submit(_run_slices, function)
+
+    def _run_counted_slices(self, function: Slice) -> None:
+        try:
+            _run_slices(function)
+        finally:
+            with self._lock:
+                self._idle_thread_count += 1
 
     def _apply_schedule(self, now: float, *, has_free_thread: bool = False) -> Slice | None:
         """Pause, resume and start slices, under the lock. Return the one for the free thread."""
@@ -57,7 +76,7 @@ class SearchPool:
                 (search.cancellation.pause if search.is_paused else search.cancellation.resume)()
         successor = slices.pop() if has_free_thread and slices else None
         for function in slices:
-            self._threads.submit(_run_slices, function)
+            self._start_slice(function)
         return successor
 
     def _remove_search(self, search: PooledSearch, *, has_free_thread: bool) -> Slice | None:
@@ -153,7 +172,7 @@ class SearchPool:
                 search.started_count += search.queued_count
                 search.queued_count = 0
                 for function in search.slices:
-                    self._threads.submit(_run_slices, function)
+                    self._start_slice(function)
             search.slices.clear()
 
 

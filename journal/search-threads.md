@@ -46,6 +46,24 @@ every earlier bound is valid. The calling thread works too, instead of waiting f
 | The schedule, on one thread | 0.99 to 1.04 times the old kernel. |
 | Sleeps that lengthen from 20 µs to 1 ms | Not measurable on free cores; it bounds the polling while a task's thread is preempted. |
 
+## Result
+
+`benchmarks/search_threads.py --seed 7411 --part-count 8 --run-count 1`, alternating three times with
+3609854 on an idle virtual machine. One thread there was 3.4 times slower on `diffuse` than on Zen 5,
+as the AVX2 path is. Medians of the runs, before → after:
+
+| | One thread, ms | CPU on 4 (range after) | CPU on 8 | Median ms on 4 | Median ms on 8 |
+| --- | --- | --- | --- | --- | --- |
+| `clustered` | 6.1 → 6.6 | 2.32 → 1.64x (1.51-1.77) | 2.45 → 2.07x | 7.4 → 3.3 | 9.7 → 3.1 |
+| `overlapping` | 47 → 45 | 1.59 → 1.32x (1.28-1.34) | 2.32 → 1.76x | 25 → 14 | 20 → 11 |
+| `isotropic` | 122 → 119 | 1.27 → 1.17x (1.16-1.29) | 1.36 → 1.55x | 56 → 41 | 37 → 27 |
+| `diffuse` | 664 → 654 | 1.29 → 1.06x (1.06-1.38) | 1.63 → 1.22x | 246 → 192 | 172 → 111 |
+
+The target of 1.1x holds only for `diffuse` on four threads. The excess on eight was not profiled, and
+the runs at a station's pace ran out of time on that machine. On the loaded Zen 5 machine, with seed
+90210, four threads took 1.28x, 1.07x, 1.17x and 0.98x, and 1.11x on tile (before: 1.53x, 1.31x, 1.08x,
+1.10x and 1.18x). There, one thread is slowed by its neighbors too, which flatters the ratios.
+
 ## Limits
 
 - **A thread costs about 0.5 ms**, which is a tenth of a `clustered` part. Four threads there add 0.8 ms

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import numpy as np
 import psutil
+from threadpoolctl import threadpool_limits
 
 from refbank import Client
 from refbank.simulation.brute_force import compute_nearest_distances
@@ -22,7 +23,8 @@ _FILL_CONTRIBUTION_COUNT, _UPDATE_CONTRIBUTION_COUNT = 500, 18
 
 def create_part(mixture, station_index, part_index):
     """Every second part is defective."""
-    return mixture.sample_image(station_index, 10**6 + part_index, 40 * (part_index % 2))
+    with threadpool_limits(1):  # The last bits of a matrix product depend on the thread count.
+        return mixture.sample_image(station_index, 10**6 + part_index, 40 * (part_index % 2))
 
 
 def write_record(options, kind, **fields):

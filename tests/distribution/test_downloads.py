@@ -13,6 +13,7 @@ from refbank.banks.shards import build_base, write_base, write_delta
 from refbank.client import version_source
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import Connection
+from refbank.protocol.manifests import ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.replication import Source
 from refbank.scoring.local import reconstruction
@@ -161,3 +162,17 @@ async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, faul
         fault, index_bytes + len(center.content)
     )
     assert expected_bytes < center.sent_bytes < expected_bytes + 50_000
+
+
+async def test_a_delta_reuses_a_run_of_local_rows_beside_scattered_ones(blobs, tmp_path):
+    rows = np.random.default_rng(0).standard_normal((4000, 256), np.float32)
+    ids, center_blobs = np.arange(len(rows)), BlobStore(tmp_path / "center")
+    layout = ShardLayout(base=DIGEST, row_count=0, base_row_count=0)
+    local_ids = np.append(ids[:1000:2], ids[1000:3000])
+    write_delta(blobs, layout, rows[local_ids], local_ids, ids[:0])
+    (digest,) = write_delta(center_blobs, layout, rows, ids, ids[:0]).deltas
+    center = MockNode(bytes(center_blobs.read(digest)))
+    async with open_source(blobs, center=center) as source:
+        await source.fetch_blobs([digest])
+    assert blobs.verify(digest)
+    assert center.sent_bytes < 0.55 * len(center.content)

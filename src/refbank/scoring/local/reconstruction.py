@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from refbank.banks.local_rows import HEADER_BYTES, LocalRows, find_row_arrays, list_stored_manifests
 from refbank.banks.segments import ArrayExtent, decode_segment_header
@@ -32,7 +33,7 @@ from refbank.vectors import VectorIds
 
 _MIN_SEGMENT_BYTES = 2**17  # a smaller one costs less than the extra round trips
 _ANCESTOR_COUNT = 2  # those whose deltas the storage nodes still keep
-_MAX_RUN_COUNT = 256  # each run of absent rows costs a round trip
+_MAX_RUN_COUNT = 256  # of local rows; each costs a round trip for the bytes that follow it
 _REBUILD_MEMORY_RATIO = 4  # free memory over the segment's size; a rebuild peaks at about half
 _MISMATCH_SECONDS = 3600.0  # after a rebuild with another digest, none is tried for this long
 _CHUNK_BYTES = 2**22
@@ -58,12 +59,20 @@ async def _read_ids(remote: RemoteBlob, extent: ArrayExtent) -> VectorIds:
     return np.frombuffer(content, "<i8")
 
 
+def _select_local_runs(is_local: NDArray[np.bool_], row_bytes: int) -> NDArray[np.intp]:
+    """Return the ascending (start, stop) of the runs of local rows that repay a round trip."""
+    runs = np.flatnonzero(np.diff(is_local, prepend=False, append=False)).reshape(-1, 2)
+    lengths = runs[:, 1] - runs[:, 0]
+    longest = np.sort(np.argsort(-lengths)[:_MAX_RUN_COUNT])
+    return runs[longest[row_bytes * lengths[longest] >= _MIN_SEGMENT_BYTES]]
+
+
 async def _assemble_chunks(
     remote: RemoteBlob, segment: _Segment, ids: VectorIds, rows: LocalRows, offset: int
 ) -> AsyncGenerator[bytes]:
     """Yield the segment from `offset`, and request only the bytes that `rows` lacks."""
     first_byte, row_bytes = segment.vectors.start, 4 * segment.vectors.shape[1]
-    edges = np.flatnonzero(np.diff(rows.contains_rows(ids), prepend=False, append=False))
+    edges = _select_local_runs(rows.contains_rows(ids), row_bytes).ravel()
     bounds = [0, *(first_byte + row_bytes * edges).tolist(), segment.size]
     for index, (start, stop) in enumerate(pairwise(bounds)):  # remote and local runs alternate
         start = max(start, offset)
@@ -114,7 +123,7 @@ class Reconstructor:
         is_local = rows.contains_rows(ids)
         if is_local.all() and await self._rebuild_base(download, remote, segment, ids, rows):
             return None
-        if not is_local.any() or np.count_nonzero(np.diff(is_local)) > 2 * _MAX_RUN_COUNT:
+        if not is_local.any():
             return await download.fetch_blob(remote)
         assemble = functools.partial(_assemble_chunks, remote, segment, ids, rows)
         return await download.fetch_blob(remote, assemble)
@@ -179,6 +188,7 @@ class Reconstructor:
                 return False
         logger.info("rebuilt base %s in %.1f s", download.digest, time.monotonic() - started_at)
         await asyncio.to_thread(download.partial.discard)
+        await run_at_low_priority(release_free_memory)
         return True
 
 

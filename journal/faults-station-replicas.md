@@ -49,9 +49,11 @@ and each fault as `--fault`. Power losses shut down an ext4 file system without 
 | 4 | about 6a41d24 | 3, SQLite | `fill_line_disk`, `block_line_disk`, `cut_line_power_at_each_update_step`, `retract_while_line_is_cut_off` | 4,257, 1,184 | 0 |
 | 5 | 8949e9b | 3, SQLite, `--bank-scale 30` | `kill_all_under_line`, `kill_line_plant_nodes`, `corrupt_stopped_replicas`, `corrupt_running_replicas` | 2,421, 941 | 0 |
 | 6 | 8949e9b | 3, etcd | With `+line`: `empty_disks`, `cut_all_power`, `insert_foreign_disk`, `partition_all`, `form_stale_majority`, `corrupt_stopped_disks` | 5,618, 2,356 | 0 |
+| 8 | 8949e9b | 3, SQLite | `restore_cluster_under_line`, after the change to how a replica treats a rebuilt cluster | 4,454, 2,105 | 0 |
 | 13 | 8949e9b | 3, SQLite | `TestStationReplicas`: 5 faults | not kept | 0 |
+| 14 | 8949e9b | 3, etcd | `TestStationReplicasWithoutNetwork`: 3 faults | not kept | 0 |
 
-"About" means that commit before a rebase. Seeds 3 to 6 also had 1,671 parts that were `not_inspected`, none
+"About" means that commit before a rebase. Seeds 3 to 8 also had 1,739 parts that were `not_inspected`, none
 of them at a process that had judged on its replica, except under the three exemptions above.
 
 ## Findings
@@ -85,3 +87,5 @@ each gave an error or a reason that names the cause. `timeout_seconds=None` or N
 Banks above 30,000 rows, Windows, separate machines, too little memory, a node that forges heads (unit
 tests cover it), and stations that sync during these faults: the line PC only inspects and
 calibrates. An old disk that is opened without a quorum is outside the promises.
+A station waits only 2 s for that quorum, and once missed it on a loaded machine with all nodes up.
+The longest total outage lasted about a minute, not 10.

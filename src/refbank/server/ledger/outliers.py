@@ -26,7 +26,7 @@ _FAR_FACTOR, _NORM_FACTOR = 1.75, 1.5
 _NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.15, 1.75
 _MODE_FACTOR = 1.6  # the radius of a mode
 _RAW_NORM_FACTOR = 1.35
-_WHITE_NORM_RATIO = 0.8  # of the two halves of the axes; 1 for white noise
+_WHITE_NORM_RATIO = 0.7  # of the two halves of the axes; 1 for white noise
 _BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
 _MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
 

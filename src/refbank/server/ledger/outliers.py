@@ -26,7 +26,9 @@ _FAR_FACTOR, _NORM_FACTOR = 1.75, 1.5
 _NOISE_FACTOR, _MINOR_SHARE_FACTOR = 1.15, 1.75
 _MODE_FACTOR = 1.6  # the radius of a mode
 _RAW_NORM_FACTOR = 1.35
-_WHITE_NORM_RATIO = 0.7  # of the two halves of the axes; 1 for white noise
+# Of the norms on the two halves of the axes, which is 1 for white noise. A tiny sample finds the
+# high-variance axes less well, so more of a healthy row lies on the others.
+_WHITE_NORM_RATIO, _TINY_WHITE_NORM_RATIO, _TINY_ROW_COUNT = 0.7, 0.8, 4096
 _BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
 _MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
 
@@ -205,7 +207,9 @@ class Reference:
             raw_rows = rows * self.whitening.deviations
             minor_norms, major_norms = _split_norms(raw_rows)
             is_large = _compute_norms(raw_rows) > _RAW_NORM_FACTOR * self.usual_raw_norm
-            is_outlier &= is_large | (minor_norms > _WHITE_NORM_RATIO * major_norms)
+            is_tiny = len(self.rows) < _TINY_ROW_COUNT
+            ratio = _TINY_WHITE_NORM_RATIO if is_tiny else _WHITE_NORM_RATIO
+            is_outlier &= is_large | (minor_norms > ratio * major_norms)
         remaining, mode_sizes = rows[is_outlier], []
         while len(remaining):
             is_covered = _compute_norms(remaining - remaining[0]) <= _MODE_FACTOR * usual.distance

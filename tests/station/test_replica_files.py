@@ -22,6 +22,8 @@ def test_deleted_replica_directory_is_stored_again(cluster, line, monkeypatch, h
         shutil.rmtree(directory.rename(line.directory / "deleted"))
         if has_new_version:
             version = line.publish_vectors(line.sample_patches(50))
+        # The blobs arrive before the station adopts their version.
+        line.wait_until(lambda: station.inspect_part(line.sample_patches(20)).version == version)
         expected_names = {"record", "served-version", *list_replica_blobs(line.get_head())}
         line.wait_until(lambda: expected_names <= {path.name for path in directory.rglob("*")})
 

@@ -8,7 +8,7 @@ from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest
 
 STEADY_MEMORY_FACTOR = 1.4  # of the float32 rows
-COMPACTION_MEMORY_FACTOR = 2.2
+COMPACTION_MEMORY_FACTOR = 3.0  # The measured peak is 2.9.
 _INDEX_FACTOR = 1.25  # a base's size over that of its float32 rows
 # Left for the station's own state, above all its version floor.
 _MAX_DISK_RESERVE_BYTES = 256 * 2**20

@@ -19,7 +19,7 @@ from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.local.subscriber import Subscriber
 from refbank.scoring.local.threads import create_low_priority_executor
 from refbank.scoring.scorer import check_extractor
-from refbank.search import Cancellation, ExactIndex, SearchCancelledError, search_indexes
+from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 T = TypeVar("T")
@@ -132,7 +132,7 @@ class LocalScorer:
         manifest, indexes = self._select_version(query)
         cancellation = Cancellation()
         search = functools.partial(
-            search_indexes,
+            CPU_BACKEND.search_indexes,
             indexes,
             patches,
             excluded_row_ids=excluded_ids,

@@ -80,6 +80,23 @@ trials would have passed without screening: two syncs are too few to hurt a larg
 - **Duplicates are harmless.** The first validation, on three new seeds, held 39 of 8,091. All followed
   a first upload of repeated rows, which made the usual distance 0. The sample is now deduplicated,
   and the figures above are from seeds that were not used before that fix.
+- **The benchmark's uploads were like a station's.** They were in image order until the bank was full.
+  A station sends farthest first, so both halves of its sample are of the same images, and whitening
+  magnified every other image. The independent check found it with real stations. Every figure above
+  is from before this fix.
+
+  | Share of healthy tile syncs held, after a first summary of | 1 image | 3 | 5 | 12 |
+  | --- | --- | --- | --- | --- |
+  | As it was | 100% | 100% | 97% | 43% |
+  | Calibrated on the more unusual half | 100% | 100% | 77% | 17% |
+  | That, and below 100,000 accepted rows an outlier must stand out without whitening | 0 | 0 | 0 | 0 |
+
+  I first suspected that adjacent patches make the usual distance tiny; it was 0.8 to 0.9 of the usual
+  norm. Unwhitened, healthy tiles reach 1.4 times the usual norm, and the features of a camera that
+  sends pixel noise 1.25 to 1.56. A factor of 2 passed all of those, 1.5 some, and 1.35 none. For the
+  ratio of the two halves of the axes, 0.8 passed matched noise on tiles in 4 of 24 trials, 0.7 held 1
+  of 40 healthy syncs after one image, and 0.6 held 9. So it is 0.8 below 4,096 rows and 0.7 above.
+  [The manual](../docs/review.md#measured-errors) has the final figures, from new seeds.
 
 ## Cumulative influence
 
@@ -97,4 +114,6 @@ Otherwise a new lens would need a review every hour.
   is held as near zero, and the reason names the first one. Its rows stay until a retraction.
 - Junk below 1% of each upload passes, as does a drift that is slow against the ledger's growth. The
   alerts on the radius and on a station's share cover those.
+- The features of a black image passed in all trials below 100,000 accepted rows, and in half above.
+  They are nearly one mode at an ordinary norm. Approved by mistake, they let a covered lens pass.
 - A defect that was approved by mistake is a rare mode, and passes.

@@ -153,8 +153,52 @@ Both releases ran at the same time on 16 cores each, and changed sides in the se
 
 An earlier pair with the ramp peaked at 920 parts/s for 7eaa334 and 638 for a76c861. The side that ends
 or starts a phase first has the machine's memory and sibling threads to itself, which inflates the
-differences, but every pair favors 0.2.0. **The cause is not found.** The bare searches were equal
-(164 to 179 parts/s). With the scheduler's shortcut extended to a busy node, one node's event loop took
-0.56 to 0.84 ms a part against 0.55 to 1.01. Three nodes on a loaded machine took 1.6 to 2.4 ms against
-1.4 to 1.7, and 27 ms a second each when idle against 19. Next to examine: the idle loops, the cost of a
-probe, the pool's 20 ms timer, and searches that rotate over more threads than cores.
+differences, but every pair favors 0.2.0. The bare searches were equal (164 to 179 parts/s).
+
+### Two causes
+
+Two nodes of 2 cores, one bank of 200,000 rows, one shared credential, phases of 10 s. The releases
+alternated on the same cores, at a load average of 25 to 150 from other work. CPU times are from
+`/proc`, for each thread, and profiles from `py-spy record --gil --threads`.
+
+**The turns of change C hid a queue.** A shared credential under overload always has more than 8 open
+requests, so each of its probes and parts waited for a turn, where admission could not see it. Now a
+probe takes no turn, and a part takes one only if another credential sent a frame in the last 2 s.
+
+| 700 parts/s offered | 7eaa334 | Before | After |
+| --- | --- | --- | --- |
+| p50, ms (a refusal counts as infinite) | 282, 343, 300, 328, 383 | 3,963, 2,996 | 457, 564, infinite, 1,747 |
+| Served, parts/s | 603, 494, 570, 547, 539 | 479, 516 | 465, 452, 344, 350 |
+| Event loops' CPU time, cores | 0.71 to 0.84 | 1.62, 1.44 | 0.86 to 0.91 |
+
+Four more phases served 270 and 274 parts/s after the change, and 515 and 418 for 7eaa334. In the first
+two, the nodes' cores were 98 to 100% busy although the nodes used 2.4 of the 4, so other work took the
+rest; in the last two they were up to 42% idle. A phase of 7eaa334 beside a test run served 394. These
+runs therefore cannot settle the served rate, but **all other pairs still favor 0.2.0**, and the change
+showed no gain in it. One run of the flood of parts on one node afterwards refused no healthy part, with
+p99 ratios of 1.33 and 1.59.
+
+**Searches rotated over more threads than cores.** A `ThreadPoolExecutor` without a tight limit adds a
+thread whenever a submission precedes a worker's return, and then wakes its idle threads in turn. After
+an overload, two nodes used 7 threads for 4 cores, and a search took 6.3 ms of CPU time against 5.1 for
+0.2.0 (at the same time, on other cores). The pool now prefers an executor with one thread for each core,
+and 4 threads do the work.
+
+| 200 parts/s, after both changes | 7eaa334 | 6626ca5 |
+| --- | --- | --- |
+| Parts per core-second | 136, 131, 140, 134, 137, 179 | 119, 119, 131, 121, 127, 131 |
+| p99, ms | 52, 74, 97, 75, 87, 55 | 97, 101, 68, 70, 109, 97 |
+| Event loop, ms for each part | 1.06 to 1.45 | 1.56 to 1.86 |
+| Other threads in user mode, ms for each part | 4.6 to 6.2 | 6.3 to 6.7 |
+
+The first two phases of 6626ca5 ran beside tests.
+
+**Not the cause.** `create_forecast` and `schedule_slices` each had about 1% of the samples that held the
+GIL, and `create_forecast` the same under overload. Probes had about 1.5%. The 20 ms timer and cancellation
+frames were not among the 75 most frequent functions. A lone credential is never excessive, so it never
+paid for change A.
+
+**What remains.** The event loop takes about 0.3 ms more for each part, spread over many functions, and
+the searches about 0.3 ms more, which is unexplained. A shared credential beside another active one still
+takes turns with its parts; that case was not measured under overload, nor was the five-node benchmark
+repeated.

@@ -20,3 +20,10 @@ of 1 was a guess. It is now `None` until the bank is full. `refbank contribute` 
 valid radius, 1e30, as "unknown": `null` would break 0.2.0 nodes and stations that decode the
 ledger, while an old merger that takes the value literally still overstates. The default of
 `submit_contribution` stays 0, as 0.2.0 documents it.
+
+## The default residual radius of a plain upload
+
+`refbank contribute` defaults to an unknown radius, and `submit_contribution` to 0. Making that unknown
+too was tried and reverted: 0 is the documented default, and a program that seeds a bank with raw
+patches and then prints `raw_patch_factor` got `None`. A caller that uploads a coreset passes
+`UNKNOWN_RESIDUAL_RADIUS`.

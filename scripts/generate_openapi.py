@@ -256,7 +256,7 @@ PARAMETER_DESCRIPTIONS = {
     "extractor_id": "Required if the part type has one, and must equal it.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
     "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row; "
-    "by default 1e30, which means unknown.",
+    "1e30 if it is unknown.",
     "skip_review": "Acknowledge without screening. Administrators only.",
     "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
     "or a recovery has lost. If it is valid, the upload is not screened again.",

@@ -27,7 +27,6 @@ from refbank.protocol.messages import (
     StationStatus,
 )
 from refbank.protocol.npy import encode_array
-from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import convert_to_rows
 
 T = TypeVar("T")
@@ -66,7 +65,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         *,
         station_id: str,
         sequence: int,
-        residual_radius: float = UNKNOWN_RESIDUAL_RADIUS,
+        residual_radius: float = 0.0,
         extractor_id: str | None = None,
         skip_review: bool = False,
         receipt_signature: str | None = None,

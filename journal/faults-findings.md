@@ -220,3 +220,13 @@ Left as it is:
   is then too low, and `min_patch_count` too.
 
 Not repeated: the ARM emulation, cgroup limits, a second network interface, and screening at 2M rows.
+
+## After the last fixes
+
+On 6c4c651, seeds 7100 to 7102 drew 30 faults on five etcd nodes, with station replicas and held
+uploads in the load: 467 versions and 23,683 scores, without a violation.
+
+`retract_during_sync` failed once after stations got replicas. Its hook was in the client's score
+call, which such a station does not make, so nothing was retracted. It now hooks a call that both
+scoring paths make, asserts that the hook ran, and runs each moment on both paths. A second reader
+found it at least as strict.

@@ -17,9 +17,9 @@ from refbank.banks.contributions import compute_digest_key
 from refbank.banks.cost_sampling import measure_stored_uploads
 from refbank.banks.costs import estimate_merge_seconds
 from refbank.banks.tasks import Leaf
-from refbank.cores import count_available_cores
 from refbank.protocol.ledger import Retraction
 from refbank.simulation.mixture import DIMENSION, PROFILES, Mixture
+from refbank.system.cores import count_available_cores
 
 UPLOAD_ROW_COUNT = 16_384
 RNG = np.random.default_rng(0)

@@ -18,10 +18,10 @@ from threadpoolctl import threadpool_limits
 from refbank.banks.contributions import CONTRIBUTION_DTYPE
 from refbank.coreset import extend_greedy
 from refbank.search import ExactIndex
-from refbank.server.ledger import outliers, screening_rule
-from refbank.server.ledger.screening_rule import (
+from refbank.server.review import outliers, screening_rule
+from refbank.server.review.screening_rule import (
     AcceptedRows,
-    Influence,
+    ScreeningState,
     assess_upload,
     charge_upload,
 )
@@ -68,7 +68,7 @@ class Screen:
 
     def __init__(self, ledger, rule):
         self._ledger, self._rule, self._reference = ledger, rule, None
-        self.influences = collections.defaultdict(Influence)
+        self.influences = collections.defaultdict(ScreeningState)
 
     @contextlib.contextmanager
     def _apply_rule(self):
@@ -82,7 +82,7 @@ class Screen:
         with self._apply_rule():
             self._reference = self._ledger.get_accepted().fit_reference()
 
-    def find_suspicion(self, station_index, vectors):
+    def find_hold_reason(self, station_index, vectors):
         if self._reference is None:
             return None
         influence, accepted = self.influences[station_index], self._ledger.get_accepted()
@@ -120,13 +120,13 @@ def count_admitted_faults(ledger, screen, rng, patches, counts):
         faulty_rows = apply_fault(rng, patches)
         influence = screen.influences.pop(station_index, None)
         counts[fault, "uploads"] += 1
-        counts[fault, "passed"] += screen.find_suspicion(station_index, faulty_rows) is None
+        counts[fault, "passed"] += screen.find_hold_reason(station_index, faulty_rows) is None
         with ledger.undo_uploads():
             for rows in np.split(rng.permutation(faulty_rows)[:640], 40):
-                if screen.find_suspicion(station_index, rows) is None:
+                if screen.find_hold_reason(station_index, rows) is None:
                     ledger.add_upload(station_index, rows)
                     counts[fault, "small rows"] += len(rows)
-        screen.influences[station_index] = influence or Influence()
+        screen.influences[station_index] = influence or ScreeningState()
 
 
 def simulate_bank(job):
@@ -148,9 +148,9 @@ def simulate_bank(job):
                 continue
             for rule, screen in screens.items():
                 counts[rule]["syncs"] += 1
-                if reason := screen.find_suspicion(station_index, vectors):
+                if reason := screen.find_hold_reason(station_index, vectors):
                     counts[rule]["held"] += 1
-                    screen.influences[station_index] = Influence(is_approved=True)
+                    screen.influences[station_index] = ScreeningState(is_approved=True)
                     if rule == "default":
                         print(f"  {job[:3]} round {round_index}, {kind}, {len(vectors)}: {reason}")
             ledger.add_upload(station_index, vectors)

@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from refbank import cgroups
-from refbank.cores import count_available_cores
 from refbank.errors import UnavailableError
-from refbank.memory import read_available_memory_bytes, read_total_memory_bytes
-from refbank.scoring.local.memory import MemoryGuard
+from refbank.replication.memory import MemoryGuard
+from refbank.system import cgroups
+from refbank.system.cores import count_available_cores
+from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
 GIB = 2**30
 

@@ -11,14 +11,14 @@ from blake3 import blake3
 
 from refbank.client.calls.versions import VersionCalls
 from refbank.errors import UnavailableError
-from refbank.files import create_directory, write_file_atomically
 from refbank.protocol.ledger import Retraction
-from refbank.server.ledger.entry_copies import EntryCopies
-from refbank.station.database import Database
+from refbank.server.archive.entry_copies import EntryCopies
+from refbank.station.contributions.database import Database
 from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.etcd_store import EtcdStore, encode_transaction
 from refbank.storage.sqlite_guard import RevisionMarks
+from refbank.system.files import create_directory, write_file_atomically
 
 
 @pytest.fixture

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from refbank import files
 from refbank.cli.main import COMMANDS, POSIX_COMMANDS, main
 from refbank.errors import ConflictError
+from refbank.system import files
 from refbank.testing import LocalCluster
 
 CHECK_SCRIPT = Path(__file__).parents[1] / "scripts" / "check_station.py"

@@ -9,8 +9,8 @@ from refbank.banks.backup import INDEX_NAME, lock_backup, open_backup_blobs, rea
 from refbank.banks.store import read_ledger_chunk
 from refbank.cli.main import main
 from refbank.client import restore
-from refbank.files import write_checked_file
 from refbank.protocol.messages import PartTypeSettings
+from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
 

@@ -11,7 +11,7 @@ from refbank.protocol.connection import Connection
 from refbank.protocol.messages import PartType, Replica, Route
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.scoring.remote.scorer import Scorer
+from refbank.scoring.remote.scorer import RemoteScorer
 
 PART_TYPE = PartType(
     name="door",
@@ -40,7 +40,7 @@ def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable
         connection = Connection([f"http://node-{index}" for index in range(100)], "token", None)
         connection.transport.open_response = open_response
         connection.transport.exchange_frames = AsyncMock(side_effect=NodeUnreachableError("down"))
-        scorer = Scorer(connection, "door", None)
+        scorer = RemoteScorer(connection, "door", None)
         return await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 30, None)
 
     assert asyncio.run(score_part()).distances.tolist() == [1.0]
@@ -60,7 +60,7 @@ def test_unused_endpoint_is_asked_while_the_route_of_the_used_one_lacks_a_shard(
         connection = Connection(["http://plant", "http://center"], "token", None)
         connection.request_once = request_once
         connection.health.record_utilization("http://plant", 0.0)
-        scorer = Scorer(connection, "door", None)
+        scorer = RemoteScorer(connection, "door", None)
         while len(requested_urls) < 200:
             with contextlib.suppress(UnavailableError):
                 await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 0.001, None)

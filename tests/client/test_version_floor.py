@@ -10,13 +10,13 @@ from refbank.client.calls.ledger import LedgerCalls
 from refbank.errors import UnavailableError
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.remote import scorer as scorer_module
-from refbank.scoring.remote.scorer import Scorer
+from refbank.scoring.remote.scorer import RemoteScorer
 
 
 @pytest.fixture
 def scorer(monkeypatch):
     monkeypatch.setattr(scorer_module, "_REQUEST_PATCH_COUNT", 1)
-    return Scorer(Mock(), "p", None)
+    return RemoteScorer(Mock(), "p", None)
 
 
 def set_answers(scorer, *answers):

@@ -22,10 +22,10 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
-from refbank.files import write_checked_file
 from refbank.protocol.messages import Credential
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
+from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
 RELEASES = ["0.1.0", "0.2.0"]

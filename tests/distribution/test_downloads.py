@@ -16,7 +16,7 @@ from refbank.protocol.connection import Connection
 from refbank.protocol.manifests import ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.replication import Source
-from refbank.scoring.local import reconstruction
+from refbank.replication import reconstruction
 from refbank.server.distribution.sender import parse_range
 from refbank.storage.blobs import BlobStore
 

@@ -14,11 +14,11 @@ import pytest
 from refbank import Client, Station
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import AuthenticationError, ForeignClusterError, UnavailableError
-from refbank.files import read_checked_file, write_checked_file
 from refbank.protocol.messages import PartTypeSettings
 from refbank.server.config import read_node_config
 from refbank.server.identity.label import Label, derive_upgraded_identity, write_label
 from refbank.server.rejoin.stores import create_ssl_context
+from refbank.system.files import read_checked_file, write_checked_file
 from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import replace_content

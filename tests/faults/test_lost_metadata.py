@@ -17,7 +17,7 @@ import pytest
 from refbank import Client
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
-from refbank.server.ledger.entry_copies import read_all_copies
+from refbank.server.archive.entry_copies import read_all_copies
 from refbank.testing import LocalCluster, NodeSpec
 
 pytestmark = pytest.mark.timeout(900)

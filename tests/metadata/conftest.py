@@ -15,13 +15,13 @@ from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec, create_member, create_members
 from refbank.errors import RefbankError, UnavailableError
-from refbank.files import create_directory
 from refbank.protocol.messages import ErrorResponse, Member
 from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
 from refbank.server.config import read_node_config
 from refbank.server.rejoin.rejoin import Rejoin
 from refbank.server.rejoin.stores import open_metadata_store
+from refbank.system.files import create_directory
 
 TIMEOUT_SECONDS = 180
 

@@ -3,7 +3,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from refbank.errors import RefbankError
-from refbank.files import write_checked_file
 from refbank.server.rejoin.progress import (
     MAX_BOOT_COUNT,
     Progress,
@@ -11,6 +10,7 @@ from refbank.server.rejoin.progress import (
     merge_records,
 )
 from refbank.server.rejoin.state import StateFile
+from refbank.system.files import write_checked_file
 
 # The number of records that each process start writes.
 BOOTS = st.lists(st.integers(1, 4), min_size=1, max_size=3 * MAX_BOOT_COUNT)

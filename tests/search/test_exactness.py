@@ -8,7 +8,7 @@ from hypothesis.extra.numpy import arrays
 from numpy.testing import assert_allclose, assert_array_equal
 
 from refbank.search import ExactIndex, compute_distances, search_indexes
-from refbank.search.cpu.build import clustering
+from refbank.search.cpu.indexing import clustering
 from refbank.search.cpu.query import query
 from refbank.search.cpu.query.workspace import BATCH_QUERIES, collect_counters
 from refbank.simulation.mixture import PROFILES, Mixture

@@ -8,8 +8,8 @@ from numpy.testing import assert_array_equal
 
 from refbank.banks.layout import train_router
 from refbank.search import ExactIndex, compute_distances, search_indexes
-from refbank.search.cpu.build import component_cells
 from refbank.search.cpu.format.subindex import Subindex
+from refbank.search.cpu.indexing import component_cells
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.simulation.mixture import PROFILES, Mixture
 

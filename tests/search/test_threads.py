@@ -7,7 +7,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from refbank.search import Cancellation, ExactIndex, SearchCancelledError, search_indexes
-from refbank.search.cpu.build import clustering
+from refbank.search.cpu.indexing import clustering
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.search.cpu.runtime.threads import redirect_threads
 

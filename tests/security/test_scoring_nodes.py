@@ -41,7 +41,7 @@ from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat, NodeState
 from refbank.server.config import read_node_config
 from refbank.server.identity.label import load_identity
-from refbank.server.identity.survey import create_node_transport
+from refbank.server.identity.poller import create_node_transport
 from refbank.server.node import Node
 from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient

@@ -13,11 +13,11 @@ from refbank.protocol.ledger import ContributionQuery, LedgerChunk, LedgerEntry,
 from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.signatures import SigningKey
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import NodeState
-from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.merging.leases import Lease

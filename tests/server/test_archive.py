@@ -3,9 +3,9 @@
 import msgspec
 
 from refbank.protocol.messages import PartTypeSettings
+from refbank.server.archive import archive
+from refbank.server.archive.archive import RETAINED_VERSION_COUNT, StoreRequest
 from refbank.server.cluster import keys
-from refbank.server.ledger import archive
-from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, StoreRequest
 
 
 async def publish_rows(node, seed):

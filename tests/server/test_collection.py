@@ -1,6 +1,6 @@
 import asyncio
 
-from refbank.server.ledger.collection import GarbageCollector
+from refbank.server.archive.collection import GarbageCollector
 from refbank.storage.blobs import BlobStore
 
 

@@ -13,11 +13,11 @@ from refbank.banks.store import PartTypeStore
 from refbank.deployment.recovered_tails import RecoveredTails, order_entries
 from refbank.errors import UnavailableError
 from refbank.protocol.ledger import Contribution, LedgerEntry, Receipt, Retraction
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.ledger.tail import Tail
 from refbank.storage.metadata import TransactionResult
 from refbank.storage.sqlite_store import SqliteStore

@@ -11,7 +11,7 @@ import uvloop
 from refbank import AsyncClient
 from refbank.errors import ConflictError, OverloadedError
 from refbank.protocol.connection import Connection
-from refbank.server.merging.workers import WorkerPool
+from refbank.server.workers.pool import WorkerPool
 
 STATION_COUNT = 720
 

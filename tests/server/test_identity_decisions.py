@@ -11,7 +11,7 @@ from refbank.protocol.identity import ClusterIdentity, add_ancestors, encode_ide
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.identity import ballots
-from refbank.server.identity.standing import IdentityReport, Standing, decide_standing
+from refbank.server.identity.join_decision import IdentityReport, JoinDecision, decide_standing
 from refbank.server.identity.store import ClusterStore
 from refbank.server.identity.upgrade_check import find_catalog_conflict
 from refbank.storage.metadata import Record
@@ -40,43 +40,49 @@ def decide_for_cache(own, options=None, **peers):
 
 class TestStanding:
     def test_node_that_reaches_nobody_serves(self):
-        assert decide_for_voter(create_report(OLD)) == Standing("serve")
+        assert decide_for_voter(create_report(OLD)) == JoinDecision("serve")
 
     @pytest.mark.parametrize(("own", "running"), [(OLD, NEW), (NEW, OLD), (OLD, RESTORED)])
     def test_storage_disk_is_refused_by_any_other_cluster_with_a_quorum(self, own, running):
         peer = create_report(running, has_quorum=True)
-        assert decide_for_voter(create_report(own), b=peer) == Standing("refuse", running)
+        assert decide_for_voter(create_report(own), b=peer) == JoinDecision("refuse", running)
 
     def test_majority_prevails_over_a_later_foreign_disk_before_it_has_a_quorum(self):
         old, new = create_report(OLD), create_report(NEW)
-        assert decide_for_voter(old, b=old, c=old, d=new) == Standing("serve")
-        assert decide_for_voter(new, b=old, c=old, d=old) == Standing("refuse", OLD)
+        assert decide_for_voter(old, b=old, c=old, d=new) == JoinDecision("serve")
+        assert decide_for_voter(new, b=old, c=old, d=old) == JoinDecision("refuse", OLD)
 
     def test_recovered_survivor_prevails_over_a_foreign_disk_that_empty_nodes_followed(self):
         survivor, foreign = create_report(OLD, epoch=400), create_report(NEW)
         follower = create_report(NEW, is_provisional=True)
-        assert decide_for_voter(survivor, b=foreign, c=follower, d=follower) == Standing("serve")
-        assert decide_for_voter(foreign, b=survivor) == Standing("refuse", OLD)
-        assert decide_for_voter(follower, b=foreign, c=survivor) == Standing("join", OLD)
+        assert decide_for_voter(survivor, b=foreign, c=follower, d=follower) == JoinDecision(
+            "serve"
+        )
+        assert decide_for_voter(foreign, b=survivor) == JoinDecision("refuse", OLD)
+        assert decide_for_voter(follower, b=foreign, c=survivor) == JoinDecision("join", OLD)
 
     def test_empty_disk_waits_for_a_cluster(self):
-        assert decide_for_voter(create_report(None), b=create_report(None)) == Standing("wait")
-        assert decide_for_voter(create_report(None), b=create_report(OLD)) == Standing("join", OLD)
+        assert decide_for_voter(create_report(None), b=create_report(None)) == JoinDecision("wait")
+        assert decide_for_voter(create_report(None), b=create_report(OLD)) == JoinDecision(
+            "join", OLD
+        )
 
     def test_cache_adopts_only_a_confirmed_descendant(self):
         own = create_report(OLD)
         restored, rebuilt = (create_report(i, has_quorum=True) for i in (RESTORED, NEW))
-        assert decide_for_cache(own, a=restored) == Standing("join", RESTORED)
-        assert decide_for_cache(own, a=rebuilt) == Standing("refuse", NEW)
-        assert decide_for_cache(own, a=create_report(RESTORED)) == Standing("refuse", RESTORED)
+        assert decide_for_cache(own, a=restored) == JoinDecision("join", RESTORED)
+        assert decide_for_cache(own, a=rebuilt) == JoinDecision("refuse", NEW)
+        assert decide_for_cache(own, a=create_report(RESTORED)) == JoinDecision("refuse", RESTORED)
 
     def test_cache_ignores_one_disk_of_the_replaced_cluster(self):
-        assert decide_for_cache(create_report(RESTORED), a=create_report(OLD)) == Standing("serve")
+        assert decide_for_cache(create_report(RESTORED), a=create_report(OLD)) == JoinDecision(
+            "serve"
+        )
 
     def test_disk_that_looks_foreign_needs_a_majority_to_serve(self):
         own, options = create_report(OLD), {"needs_confirmation": True}
-        assert decide_for_cache(own, options) == Standing("wait")
-        assert decide_for_cache(own, options, a=own, b=own, c=own) == Standing("serve")
+        assert decide_for_cache(own, options) == JoinDecision("wait")
+        assert decide_for_cache(own, options, a=own, b=own, c=own) == JoinDecision("serve")
 
 
 def run_proposer(node_index, acceptors, rng, chosen):

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 import pytest
 
 from refbank.errors import UnavailableError
-from refbank.scoring.local.memory import MemoryGuard
+from refbank.replication.memory import MemoryGuard
 
 
 @pytest.fixture

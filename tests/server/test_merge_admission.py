@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError
-from refbank.server.ledger.backlog import Backlog
-from refbank.server.ledger.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
 
 PART_TYPE = SimpleNamespace(name="p", dimension=256, capacity=2_000_000)
 EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2_000_000, 8)

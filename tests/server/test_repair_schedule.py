@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock
 
 from refbank.banks.store import PartTypeStore
 from refbank.protocol.messages import PartTypeSettings
-from refbank.server.ledger.archive import Archive
+from refbank.server.archive.archive import Archive
 from refbank.storage.metadata import TransactionResult
 
 

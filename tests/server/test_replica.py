@@ -9,7 +9,7 @@ import pytest
 
 from refbank.banks.shards import load_shard, write_base, write_delta
 from refbank.errors import InvalidInputError
-from refbank.scoring.local.subscriber import LoadedVersion
+from refbank.replication.subscriber import LoadedVersion
 from refbank.search import ExactIndex
 from refbank.server.scoring.replica import BankReplica
 from refbank.storage.blobs import BlobStore

@@ -6,9 +6,10 @@ import msgspec
 import pytest
 
 from refbank.errors import ConflictError, OverloadedError, UnavailableError
+from refbank.server.archive import archive
+from refbank.server.archive.archive import StoreRequest
 from refbank.server.cluster import keys
-from refbank.server.ledger import archive, ingest
-from refbank.server.ledger.archive import StoreRequest
+from refbank.server.ledger import ingest
 
 PENDING_KEY = keys.PENDING + "p"
 

@@ -6,10 +6,10 @@ from threadpoolctl import threadpool_limits
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE
 from refbank.coreset import select_greedy
-from refbank.server.ledger.screening_rule import (
+from refbank.server.review.screening_rule import (
     AcceptedRows,
     Assessment,
-    Influence,
+    ScreeningState,
     assess_upload,
     charge_upload,
 )
@@ -36,7 +36,7 @@ def create_accepted(uploads, capacity=20_000):
 
 
 def screen_upload(uploads, station_index, vectors, influence=None):
-    accepted, influence = create_accepted(uploads), influence or Influence()
+    accepted, influence = create_accepted(uploads), influence or ScreeningState()
     own_rows = accepted.sample_station(station_index)
     assessment = assess_upload(accepted.fit_reference(), vectors, own_rows, influence)
     return charge_upload(influence, assessment, str(len(uploads)), accepted.cost_limit)
@@ -76,7 +76,7 @@ def test_faulty_uploads_are_held_and_healthy_uploads_pass(profile, station_count
 @pytest.mark.parametrize("station_index", [0, 1])
 def test_faulty_rows_in_small_uploads_are_bounded(station_index):
     """The faulty rows that pass must not become the measure of the next upload."""
-    uploads, influence = sample_uploads(Mixture("overlapping", 0), 1), Influence()
+    uploads, influence = sample_uploads(Mixture("overlapping", 0), 1), ScreeningState()
     for seed in range(20):
         faulty = RNG(seed).standard_normal((8, 256), np.float32)
         if not isinstance(outcome := screen_upload(uploads, station_index, faulty, influence), str):
@@ -86,11 +86,11 @@ def test_faulty_rows_in_small_uploads_are_bounded(station_index):
 
 
 def test_resend_is_charged_once_and_healthy_uploads_repay_the_cost():
-    influence = charge_upload(Influence(), Assessment(20, "far"), "a", 32)
+    influence = charge_upload(ScreeningState(), Assessment(20, "far"), "a", 32)
     assert charge_upload(influence, Assessment(20, "far"), "a", 32) == influence
     assert isinstance(charge_upload(influence, Assessment(20, "far"), "b", 32), str)
     assert charge_upload(influence, Assessment(-5, ""), "b", 1).cost == 15
-    assert charge_upload(influence, Assessment(-50, ""), "b", 32) == Influence()
+    assert charge_upload(influence, Assessment(-50, ""), "b", 32) == ScreeningState()
 
 
 def test_faulty_first_contributor_is_outvoted():
@@ -101,7 +101,7 @@ def test_faulty_first_contributor_is_outvoted():
 
 
 def test_approval_extends_to_similar_uploads_of_that_station_only():
-    mixture, approved = Mixture("overlapping", 0), Influence(is_approved=True)
+    mixture, approved = Mixture("overlapping", 0), ScreeningState(is_approved=True)
     uploads = [*sample_uploads(mixture, 3), (5, mixture.sample_patches(2000, 5, 0) * 10)]
     vectors = mixture.sample_patches(2000, 5, 1)
     assert not is_held(uploads, 5, vectors * 10, approved)

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from refbank.server.ledger import archives
+from refbank.server.archive import archives
 from refbank.storage.blobs import BlobStore
 
 

@@ -7,15 +7,15 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from refbank.files import write_checked_file
 from refbank.protocol.messages import Member, PartType
-from refbank.scoring.local.subscriber import LoadedVersion
+from refbank.replication.subscriber import LoadedVersion
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.planning import Demand
 from refbank.server.scoring.replica import BankReplica
+from refbank.system.files import write_checked_file
 
 MEMBERS = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(8)]
 NAMES = [f"p{index}" for index in range(12)]

@@ -8,7 +8,7 @@ from refbank import Client
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.scores import ScoreQuery
-from refbank.scoring.local.version_selection import Candidate, select_version
+from refbank.replication.version_selection import Candidate, select_version
 from refbank.testing import LocalCluster
 
 PINNED, HEAD = Candidate(2, "pinned", True), Candidate(5, "head", True)

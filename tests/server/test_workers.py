@@ -4,11 +4,11 @@ import sys
 import pytest
 import uvloop
 
-from refbank.server.merging.workers import WorkerPool
+from refbank.server.workers.pool import WorkerPool
 
 WRITER = """
 import pathlib, time
-from refbank.files import AtomicFile
+from refbank.system.files import AtomicFile
 file = AtomicFile(pathlib.Path(directory))
 time.sleep(3600)
 """

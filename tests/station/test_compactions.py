@@ -9,8 +9,8 @@ import numpy as np
 
 from refbank.banks.shards import write_base
 from refbank.protocol.scores import ScoreQuery
-from refbank.scoring.local.memory import MemoryGuard
-from refbank.scoring.local.subscriber import Subscriber
+from refbank.replication.memory import MemoryGuard
+from refbank.replication.subscriber import Subscriber
 from refbank.search import ExactIndex, search_indexes
 from refbank.storage.blobs import BlobStore
 

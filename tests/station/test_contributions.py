@@ -8,7 +8,7 @@ import pytest
 
 from refbank import errors
 from refbank.coreset import select_greedy
-from refbank.station import summary
+from refbank.station.contributions import summary
 from refbank.vectors import compute_vectors_digest
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from refbank import Client
 from refbank.protocol.manifests import list_replica_blobs
-from refbank.station import replica as replica_module
+from refbank.station.replica import replica as replica_module
 
 
 @pytest.mark.parametrize("has_new_version", [False, True])

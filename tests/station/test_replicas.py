@@ -16,14 +16,14 @@ import pytest
 from refbank import Client, errors
 from refbank.client.version_source import ClusterVersionSource
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
-from refbank.files import AtomicFile
-from refbank.scoring.local import scorer as local_scorer
+from refbank.scoring import local_scorer
 from refbank.search import KernelCheckError
-from refbank.station import floor as floor_module
-from refbank.station import replica as replica_module
-from refbank.station.calibration import Calibrator
-from refbank.station.inspector import Inspector
-from refbank.station.replica_source import ClientSource
+from refbank.station.inspection import floor as floor_module
+from refbank.station.inspection.calibration import Calibrator
+from refbank.station.inspection.inspector import Inspector
+from refbank.station.replica import replica as replica_module
+from refbank.station.replica.source import ClientSource
+from refbank.system.files import AtomicFile
 
 # Far beyond the tests' own timeout, so that a call which waits for it fails the test.
 ENDLESS_SECONDS = 86_400.0

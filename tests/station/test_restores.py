@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from refbank import Client, errors
-from refbank.station.replica_source import ClientSource
+from refbank.station.replica.source import ClientSource
 from refbank.testing import LocalCluster
 from refbank.testing.faults.identity_faults import reinstall_storage_nodes
 

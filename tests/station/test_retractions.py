@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.station import synchronizer
+from refbank.station.contributions import synchronizer
 
 
 def approve_defect(line, station):

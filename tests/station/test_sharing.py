@@ -11,9 +11,9 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from refbank.scoring.local.scorer import PriorityGate
-from refbank.scoring.local.shared_memory import MIN_SHARED_BYTES, SharedBlobStore
-from refbank.scoring.local.sharing import HostLock, HostRegistry, SharingSource
+from refbank.replication.shared_memory import MIN_SHARED_BYTES, SharedBlobStore
+from refbank.replication.sharing import HostLock, HostRegistry, SharingSource
+from refbank.scoring.local_scorer import PriorityGate
 from refbank.search.cpu.runtime.cancellation import PAUSED_FLAG, Cancellation
 from refbank.storage.blobs import CorruptBlobError
 
@@ -21,8 +21,8 @@ CONTENT = np.random.default_rng(0).bytes(MIN_SHARED_BYTES + 5)
 READING_SCRIPT = """
 import sys
 from pathlib import Path
-from refbank.scoring.local.shared_memory import SharedBlobStore
-from refbank.scoring.local.sharing import HostRegistry
+from refbank.replication.shared_memory import SharedBlobStore
+from refbank.replication.sharing import HostRegistry
 root = Path(sys.argv[1])
 registry = HostRegistry(root / "registry", "p", root / "b")
 registry.register_replica()

@@ -3,7 +3,7 @@
 import pytest
 
 from refbank import errors
-from refbank.station.calibration import Calibration, Calibrator, cap_calibration
+from refbank.station.inspection.calibration import Calibration, Calibrator, cap_calibration
 from refbank.station.state_files import read_state_file, write_state_file
 
 

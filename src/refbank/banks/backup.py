@@ -10,12 +10,12 @@ import msgspec
 
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
 from refbank.errors import InvalidInputError
-from refbank.files import lock_directory, read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType
 from refbank.storage.blobs import BlobStore
+from refbank.system.files import lock_directory, read_checked_file, write_checked_file
 
 BACKUP_FORMAT_VERSION = 1
 INDEX_NAME = "backup-index"

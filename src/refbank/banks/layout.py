@@ -34,9 +34,9 @@ from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex
-from refbank.search.cpu.build.components import COMPONENT_SAMPLE_ROWS
-from refbank.search.cpu.build.strata import select_largest_stratum
-from refbank.search.cpu.build.training import train_partition
+from refbank.search.cpu.indexing.components import COMPONENT_SAMPLE_ROWS
+from refbank.search.cpu.indexing.strata import select_largest_stratum
+from refbank.search.cpu.indexing.training import train_partition
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 

@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
-from refbank.files import check_suffix
 from refbank.protocol.npy import decode_array
+from refbank.system.files import check_suffix
 from refbank.vectors import Vectors, convert_to_rows
 
 

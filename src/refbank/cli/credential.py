@@ -12,10 +12,10 @@ from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_c
 from refbank.cli.output import print_json, print_records
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
-from refbank.files import create_directory, write_file_atomically
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
+from refbank.system.files import create_directory, write_file_atomically
 
 application = typer.Typer()
 

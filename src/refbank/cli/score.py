@@ -24,8 +24,8 @@ from refbank.cli.options import (
 )
 from refbank.cli.output import create_progress, print_json, print_records
 from refbank.errors import InvalidInputError
-from refbank.files import check_suffix
 from refbank.protocol.scores import ScoreResult
+from refbank.system.files import check_suffix
 from refbank.vectors import reshape_to_rows
 
 _CHUNK_BYTES = 32 * 2**20

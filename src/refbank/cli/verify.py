@@ -22,7 +22,7 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import create_progress, print_json
-from refbank.cores import count_available_cores
+from refbank.system.cores import count_available_cores
 
 
 def verify_bank(

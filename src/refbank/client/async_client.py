@@ -17,7 +17,7 @@ from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
-from refbank.scoring.local.source import VersionSource
+from refbank.replication.source import VersionSource
 from refbank.storage.blobs import BlobStore
 
 

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from PIL import Image
 
 from refbank.errors import InvalidInputError
-from refbank.files import check_suffix
+from refbank.system.files import check_suffix
 from refbank.vectors import convert_to_array
 
 _TARGET_SIZE_PIXELS = 512

@@ -26,15 +26,15 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.scoring.local.downloads import (
+from refbank.replication.downloads import (
     Download,
     RemoteBlob,
     WrongBytesError,
     compute_max_blob_bytes,
     retry_while_pending,
 )
-from refbank.scoring.local.reconstruction import Reconstructor
-from refbank.scoring.local.source import HeadNotice
+from refbank.replication.reconstruction import Reconstructor
+from refbank.replication.source import HeadNotice
 from refbank.storage.blobs import BlobStore
 
 _CONCURRENT_TRANSFER_COUNT = 4

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from refbank.errors import InvalidInputError
-from refbank.files import write_file_atomically
+from refbank.system.files import write_file_atomically
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 NODE_LIFETIME = timedelta(days=10 * 365)

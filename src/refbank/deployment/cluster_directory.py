@@ -26,13 +26,13 @@ from refbank.deployment.certificates import (
 from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
 from refbank.errors import ConflictError, NotFoundError
-from refbank.files import create_directory, write_file_atomically
 from refbank.formats import FormatHeader, check_format_version
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import create_credential, sign_token
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
+from refbank.system.files import create_directory, write_file_atomically
 
 CLUSTER_FORMAT_VERSION = 1
 _ENTRY_NAMES = ("cluster.toml", "client.toml", "ca.crt", "authority", "nodes", "metadata.sqlite")

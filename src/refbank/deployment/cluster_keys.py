@@ -10,7 +10,6 @@ from typing import Literal
 import msgspec
 
 from refbank.errors import ConflictError
-from refbank.files import create_directory, write_file_atomically
 from refbank.protocol import credentials
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.signatures import SigningKey
@@ -21,6 +20,7 @@ from refbank.server.keyring import (
     derive_upgraded_cluster_id,
     read_node_secrets,
 )
+from refbank.system.files import create_directory, write_file_atomically
 
 # "shared": every node has the secret, as in release 0.2.0. "rotating": that one and a new one are
 # both valid. "private": only the secret of the storage nodes is.

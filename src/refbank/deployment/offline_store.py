@@ -16,7 +16,6 @@ from refbank.errors import (
     ForeignClusterError,
     UnavailableError,
 )
-from refbank.files import sync_directory, write_file_atomically
 from refbank.server.cluster import keys
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
@@ -32,6 +31,7 @@ from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore, Record, TransactionResult
 from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
+from refbank.system.files import sync_directory, write_file_atomically
 
 _ETCD_START_TIMEOUT_SECONDS = 60.0
 _ETCD_DATABASE_PATH = "member/snap/db"

@@ -22,10 +22,10 @@ import psutil
 
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.files import create_directory
 from refbank.protocol.messages import Member
 from refbank.protocol.node_tokens import Audience
 from refbank.server.config import read_node_config
+from refbank.system.files import create_directory
 
 STARTUP_TIMEOUT_SECONDS = 180.0
 _EXIT_TIMEOUT_SECONDS = 30.0

@@ -14,11 +14,9 @@ from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Member
-from refbank.server.cluster.catalog import Catalog, decode_head
-from refbank.server.cluster.peers import Peers
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.entry_copies import (
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import (
     ENTRY_COPIES_PATH,
     PART_TYPES_DIRECTORY_NAME,
     EntriesByPartType,
@@ -27,6 +25,8 @@ from refbank.server.ledger.entry_copies import (
     get_entry_key,
     read_all_copies,
 )
+from refbank.server.cluster.catalog import Catalog, decode_head
+from refbank.server.cluster.peers import Peers
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.metadata import Record

@@ -25,11 +25,12 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
-from refbank.files import lock_directory
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
+from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.cluster.coordinator import Coordinator
@@ -44,23 +45,22 @@ from refbank.server.cluster.peers import (
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
+from refbank.server.identity.join_decision import IdentityReport
 from refbank.server.identity.label import (
     FOREIGN_DISK_ADVICE,
     check_own_disk,
     load_identity,
     load_label,
 )
-from refbank.server.identity.standing import IdentityReport
+from refbank.server.identity.poller import IdentityPoller, create_node_transport
 from refbank.server.identity.store import confine_store
-from refbank.server.identity.survey import Survey, create_node_transport
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.server.rejoin.progress import Progress
 from refbank.server.rejoin.sqlite_check import list_data_directories
 from refbank.server.rejoin.state import StateFile
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.storage.metadata import Record
+from refbank.system.files import lock_directory
 
 
 class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -135,7 +135,10 @@ class _Recovery:
 
     async def _check_own_cluster(self) -> None:
         """Refuse a disk of another cluster than the one that runs at the members' addresses."""
-        survey, own = Survey(self._config, self._catalog), IdentityReport(identity=self._identity)
+        survey, own = (
+            IdentityPoller(self._config, self._catalog),
+            IdentityReport(identity=self._identity),
+        )
         try:
             reports = await survey.collect_reports(self._catalog.list_members(), own)
         finally:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from refbank.errors import UnavailableError
-from refbank.files import write_file_atomically
+from refbank.system.files import write_file_atomically
 
 T = TypeVar("T")
 

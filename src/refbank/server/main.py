@@ -25,7 +25,6 @@ from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from refbank.concurrency import log_loop_error
-from refbank.files import lock_directory
 from refbank.server.api.application import create_application
 from refbank.server.api.connections import AUTHENTICATION_SECONDS, Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
@@ -35,6 +34,7 @@ from refbank.server.identity.gate import Gate
 from refbank.server.logs import configure_logging
 from refbank.server.node import Node
 from refbank.server.rejoin.tasks import run_until_first_ends
+from refbank.system.files import lock_directory
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
@@ -115,7 +115,7 @@ async def _run_until_stopped(
     running.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await running
-    if node.identity.is_outvoted:
+    if node.identity.is_superseded:
         os.environ[_OUTVOTED_VARIABLE] = "1"
 
 

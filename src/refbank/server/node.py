@@ -8,12 +8,12 @@ import secrets
 
 import msgspec
 
-from refbank.cores import count_available_cores
 from refbank.errors import AuthenticationError, UnavailableError
-from refbank.files import AtomicFile, create_directory, write_checked_file
-from refbank.memory import read_total_memory_bytes
 from refbank.protocol.messages import Credential
 from refbank.search import KernelCheckError, compile_kernels
+from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
@@ -25,18 +25,14 @@ from refbank.server.distribution.heads import HeadFeed
 from refbank.server.distribution.report_batches import ReportBatches
 from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
+from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
-from refbank.server.identity.survey import create_node_transport
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.backlog import POLL_INTERVAL_SECONDS, Backlog
-from refbank.server.ledger.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.ledger.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
-from refbank.server.merging.workers import WorkerPool
 from refbank.server.rejoin.rejoin import Rejoin
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
@@ -46,6 +42,10 @@ from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
 from refbank.server.station_reports import StationReports
+from refbank.server.workers.pool import WorkerPool
+from refbank.system.cores import count_available_cores
+from refbank.system.files import AtomicFile, create_directory, write_checked_file
+from refbank.system.memory import read_total_memory_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -144,7 +144,7 @@ class Node:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
         # A removed node gets no further heads, so it would serve old versions forever.
         is_revoked = self.keyring.credential.credential_id in self.catalog.revoked_ids
-        if self.identity.is_outvoted or is_revoked:
+        if self.identity.is_superseded or is_revoked:
             return False
         is_current = self.rejoin is None or self.rejoin.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round

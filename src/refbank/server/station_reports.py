@@ -15,9 +15,9 @@ import msgspec
 from refbank.errors import OverloadedError
 from refbank.protocol.messages import Member, OpenStation, Problem
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport, StationReport
+from refbank.server.archive.archives import Archives
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
-from refbank.server.ledger.archives import Archives
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
 # A station that is cut off cannot report, but goes on scoring on its replica.

@@ -14,8 +14,8 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     format_cluster,
 )
-from refbank.station.floor import VersionFloor
-from refbank.station.shared_bank import SharedBank
+from refbank.station.inspection.floor import VersionFloor
+from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 
 logger = logging.getLogger(__name__)
@@ -27,7 +27,7 @@ class ClusterBinding:
     def __init__(
         self,
         directory: Path,
-        bank: SharedBank,
+        bank: PartTypeClient,
         floor: VersionFloor,
         fallback: ClusterIdentity | None,
     ) -> None:

@@ -8,8 +8,8 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.station.calibration import Calibration
-from refbank.station.replica_status import ScoringPath
+from refbank.station.inspection.calibration import Calibration
+from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
 
 

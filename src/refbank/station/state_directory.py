@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.errors import ConflictError
-from refbank.files import AtomicFile, lock_directory
-from refbank.station.calibration import CALIBRATION_FILE_NAME
-from refbank.station.database import Database
+from refbank.station.contributions.database import Database
+from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME
+from refbank.system.files import AtomicFile, lock_directory
 
 
 def _check_extractor(database: Database, directory: Path, extractor_id: str | None) -> None:

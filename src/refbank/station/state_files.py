@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from refbank.files import read_checked_file, write_checked_file
+from refbank.system.files import read_checked_file, write_checked_file
 
 T = TypeVar("T")
 

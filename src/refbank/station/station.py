@@ -16,7 +16,6 @@ from typing import Self
 from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
-from refbank.cores import count_available_cores
 from refbank.errors import (
     AuthenticationError,
     ConflictError,
@@ -29,25 +28,26 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
 from refbank.protocol.stations import MAX_REASON_LENGTH, ReceivedReport, StationReport
-from refbank.scoring.local.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
-from refbank.station.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
+from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.floor import VersionFloor
-from refbank.station.foreign import is_id_shared
-from refbank.station.inspector import Inspector
-from refbank.station.outbox import Outbox, OutboxEntry
-from refbank.station.part_shapes import convert_to_part
-from refbank.station.readiness import wait_until_ready
-from refbank.station.reference_set import ReferenceSet
-from refbank.station.replica import StationReplica
-from refbank.station.replica_source import ClientSource
-from refbank.station.replica_status import ScoringMode
+from refbank.station.contributions.outbox import Outbox, OutboxEntry
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
+from refbank.station.contributions.untracked_contributions import is_id_shared
+from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
+from refbank.station.inspection.floor import VersionFloor
+from refbank.station.inspection.inspector import Inspector
+from refbank.station.inspection.part_shapes import convert_to_part
+from refbank.station.inspection.readiness import wait_until_ready
+from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
+from refbank.station.part_type_client import PartTypeClient
+from refbank.station.replica.replica import StationReplica
+from refbank.station.replica.source import ClientSource
+from refbank.station.replica.status import ScoringMode
 from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
-from refbank.station.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
-from refbank.station.shared_bank import SharedBank
 from refbank.station.state_directory import open_state_directory
-from refbank.station.synchronizer import Synchronizer, SyncLimits
+from refbank.system.cores import count_available_cores
 from refbank.vectors import reshape_to_rows
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -141,7 +141,7 @@ class Station:
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
             self._floor = VersionFloor(directory / "floor")
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
-            self._bank = SharedBank(
+            self._bank = PartTypeClient(
                 client, part_type, extractor_id, cluster_scorer, DEFAULT_TIMEOUT_SECONDS
             )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
@@ -249,7 +249,7 @@ class Station:
         if self._is_closed:
             raise InvalidInputError("this Station is closed")
 
-    def _get_bank(self, timeout_seconds: float) -> SharedBank:
+    def _get_bank(self, timeout_seconds: float) -> PartTypeClient:
         return dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
 
     def _fetch_dimension(self, timeout_seconds: float) -> int:

@@ -12,8 +12,8 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.files import AtomicFile, create_directory, delete_unused_file
 from refbank.protocol.limits import validate_digest
+from refbank.system.files import AtomicFile, create_directory, delete_unused_file
 
 T = TypeVar("T")
 

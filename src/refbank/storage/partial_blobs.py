@@ -7,8 +7,8 @@ import os
 
 from blake3 import blake3
 
-from refbank.files import delete_unused_file, replace_file
 from refbank.storage.blobs import BlobStore
+from refbank.system.files import delete_unused_file, replace_file
 
 PARTIAL_SUFFIX = ".download"
 _READ_BYTES = 2**20

@@ -13,7 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.files import create_directory, sync_directory
+from refbank.system.files import create_directory, sync_directory
 
 _REVISION_BYTES = 8
 _CHECKSUM_BYTES = 8

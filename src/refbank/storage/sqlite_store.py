@@ -15,7 +15,6 @@ from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 from refbank.errors import UnavailableError
-from refbank.files import create_directory, sync_directory, sync_file
 from refbank.formats import check_format_version
 from refbank.storage.metadata import Record, TransactionResult, get_key_range
 from refbank.storage.sqlite_guard import (
@@ -24,6 +23,7 @@ from refbank.storage.sqlite_guard import (
     create_total,
     has_pages_of_one_revision,
 )
+from refbank.system.files import create_directory, sync_directory, sync_file
 
 SQLITE_FORMAT_VERSION = 1
 _TIMEOUT_SECONDS = 3.0

@@ -13,7 +13,7 @@ from refbank.protocol.limits import (
     validate_name,
 )
 from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
-from refbank.scoring.remote.scorer import Scorer
+from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.vectors import convert_to_rows
 
 
@@ -21,16 +21,16 @@ class ScoringCalls(BaseCalls):
     def __init__(self, connection: Connection, site: str | None) -> None:
         super().__init__(connection)
         self._site = site
-        self._scorers: dict[str, Scorer] = {}
+        self._scorers: dict[str, RemoteScorer] = {}
 
     async def close(self) -> None:
         for scorer in self._scorers.values():
             await scorer.close()
         await super().close()
 
-    def _get_scorer(self, part_type: str) -> Scorer:
+    def _get_scorer(self, part_type: str) -> RemoteScorer:
         if validate_name(part_type, "part_type") not in self._scorers:
-            self._scorers[part_type] = Scorer(self._connection, part_type, self._site)
+            self._scorers[part_type] = RemoteScorer(self._connection, part_type, self._site)
         return self._scorers[part_type]
 
     async def score_patches(

@@ -34,7 +34,7 @@ _MAX_RETRY_TOKENS = 10.0
 _RETRY_TOKENS_PER_ANSWER = 0.05
 
 
-class Scorer:
+class RemoteScorer:
     def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
         self._connection, self._part_type, self._site = connection, part_type, site
         self._fan_out = FanOut(connection.transport, connection.health, self, site)

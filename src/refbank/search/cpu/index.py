@@ -11,14 +11,14 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
-from refbank.search.cpu.build.strata import NormRange, compute_norms, split_strata
-from refbank.search.cpu.build.subsets import label_duplicates, split_subsets
 from refbank.search.cpu.format.layout import FORMAT_VERSION
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.scope import get_scopes
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.format.stored_arrays import pack_arrays, unpack_arrays
 from refbank.search.cpu.format.subindex import SIZE_RATIO, Subindex, collect_rows, group_subindexes
+from refbank.search.cpu.indexing.strata import NormRange, compute_norms, split_strata
+from refbank.search.cpu.indexing.subsets import label_duplicates, split_subsets
 from refbank.search.cpu.query.query import Search, prepare_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.self_check import check_kernels

@@ -47,7 +47,7 @@ from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.versions import VersionApi
-from refbank.server.identity.survey import IDENTITY_PATH
+from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.keyring import Caller
 from refbank.server.metrics import record_request
 from refbank.server.node import Node

@@ -12,7 +12,7 @@ from refbank.server.api.routes import PART_TYPE, Endpoint
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
-from refbank.server.identity.survey import IDENTITY_PATH
+from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.keyring import Caller
 from refbank.server.problems import list_problems
 

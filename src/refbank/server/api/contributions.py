@@ -43,9 +43,9 @@ from refbank.server.api.routes import (
     READERS,
     Endpoint,
 )
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
-from refbank.server.ledger.archive import Archive
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.node import Node

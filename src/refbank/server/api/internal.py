@@ -18,12 +18,12 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import NODES, Endpoint, Handler
+from refbank.server.archive.archive import Archive, StoreRequest
+from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
-from refbank.server.identity.survey import IDENTITY_PATH
-from refbank.server.ledger.archive import Archive, StoreRequest
-from refbank.server.ledger.prepared_compaction import CompactionRequest
+from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.merging.compaction_space import SpaceRequest
 from refbank.server.merging.tree_tasks import TaskRequest
 from refbank.server.node import Node

@@ -15,7 +15,7 @@ from cryptography import x509
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import StationStatus
 from refbank.server.api.routes import READERS, Endpoint
-from refbank.server.ledger.bank_shares import BankShares
+from refbank.server.archive.bank_shares import BankShares
 from refbank.server.metrics import NodeMetrics, encode_metrics
 from refbank.server.node import Node
 from refbank.storage.blobs import MissingBlobError

@@ -10,7 +10,7 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.orphans import OrphanRequest
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
-from refbank.server.ledger.entry_copies import ENTRY_COPIES_PATH, read_all_copies
+from refbank.server.archive.entry_copies import ENTRY_COPIES_PATH, read_all_copies
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.orphans import ORPHANS_PATH
 from refbank.server.ledger.receipt_signatures import ReceiptSigner

@@ -17,9 +17,9 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential
 from refbank.server.api.requests import create_json_response, read_body, read_message
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import administration, keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_identity
-from refbank.server.ledger.archive import Archive
 from refbank.server.node import Node
 
 _REPLICATION_BATCH_SIZE = 2000

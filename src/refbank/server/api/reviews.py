@@ -11,11 +11,11 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.reviews import Rejection, RejectionRequest
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
-from refbank.server.ledger.archive import Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, trust_receipt_key
-from refbank.server.ledger.reviews import Reviews
 from refbank.server.node import Node
+from refbank.server.review.reviews import Reviews
 
 _CONCURRENT_APPROVAL_COUNT = 2  # each has its vectors in memory
 

@@ -26,8 +26,8 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.api.versions import Offset
+from refbank.server.archive.station_ledger import read_station_changes
 from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
-from refbank.server.ledger.station_ledger import read_station_changes
 from refbank.server.node import Node
 
 _MAX_REPORT_BYTES = 4096

@@ -22,7 +22,7 @@ from refbank.server.api.requests import (
     parse_parameters,
 )
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
-from refbank.server.ledger.archive import Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.node import Node
 from refbank.storage.blobs import MissingBlobError
 from refbank.vectors import VectorIds

@@ -11,7 +11,6 @@ from typing import TypeVar
 
 import msgspec
 
-from refbank.files import read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
@@ -21,6 +20,7 @@ from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.concurrency import Signal
 from refbank.server.keyring import Keyring
 from refbank.storage.metadata import Record
+from refbank.system.files import read_checked_file, write_checked_file
 
 T = TypeVar("T")
 Position = tuple[int, int]  # (epoch, revision)

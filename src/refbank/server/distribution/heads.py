@@ -9,10 +9,10 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
+from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal
 from refbank.server.distribution.sources import list_sources
-from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
 
 _CATALOG_LAG_SECONDS = 2.0  # another node may have announced a head that this one learns soon
 _LIVE_MEMBERS_SECONDS = 1.0

@@ -14,11 +14,11 @@ from aiohttp.http import StreamWriter
 from prometheus_client import Counter
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
-from refbank.scoring.local.downloads import Download
+from refbank.replication.downloads import Download
+from refbank.server.archive.archive import Archive
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import record_request
 from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
-from refbank.server.ledger.archive import Archive
 from refbank.storage.partial_blobs import PartialBlob
 
 _READ_BYTES, _WRITE_BYTES = 2**20, 2**18

@@ -17,7 +17,6 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.errors import ConflictError, UnavailableError
-from refbank.files import lock_directory
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.failures import EtcdFailure, classify_exit
 from refbank.server.etcd.version import find_etcd_program
@@ -25,6 +24,7 @@ from refbank.server.identity.label import label_etcd_directory, load_identity
 from refbank.server.rejoin.state import EtcdOrigin
 from refbank.server.rejoin.stores import create_ssl_context
 from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, SOCKET_SCHEME, EtcdClient, Json
+from refbank.system.files import lock_directory
 
 ETCD_DIRECTORY_NAME = "etcd"
 # etcd requires the form HOST:PORT, and creates a socket of that name in its working directory.

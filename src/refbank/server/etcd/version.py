@@ -8,8 +8,8 @@ import subprocess
 from pathlib import Path
 
 from refbank.errors import InvalidInputError
-from refbank.files import read_checked_file, write_checked_file
 from refbank.server.config import NodeConfig
+from refbank.system.files import read_checked_file, write_checked_file
 
 Version = tuple[int, int]  # (major, minor); patch releases share their data format
 

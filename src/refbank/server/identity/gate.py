@@ -27,6 +27,7 @@ from refbank.server.concurrency import log_failure
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.identity import ballots
 from refbank.server.identity.ballots import AcceptorState, Proposal
+from refbank.server.identity.join_decision import IdentityReport, decide_standing
 from refbank.server.identity.label import (
     FOREIGN_DISK_ADVICE,
     Label,
@@ -38,9 +39,8 @@ from refbank.server.identity.label import (
     read_label,
     write_label,
 )
-from refbank.server.identity.standing import IdentityReport, decide_standing
+from refbank.server.identity.poller import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, IdentityPoller
 from refbank.server.identity.store import OWNER_KEYS, check_store_records, name_store
-from refbank.server.identity.survey import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, Survey
 from refbank.server.identity.upgrade_check import find_history_conflict
 from refbank.server.rejoin.exchange import LATE_PEER_WAIT_SECONDS
 from refbank.storage.metadata import Record
@@ -78,7 +78,7 @@ class Gate:
         self._has_own_bundle = self._label.deployment_id == config.deployment_id
         self._was_refused = was_refused
         self._catalog = catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
-        self._survey = Survey(config, catalog)
+        self._survey = IdentityPoller(config, catalog)
         self._members = catalog.list_members() if self._has_own_bundle else list(config.members)
         self._voters = [member for member in self._members if member.is_voter]
         has_marker = (config.data_directory / BOOTSTRAP_MARKER_NAME).exists()
@@ -245,7 +245,7 @@ class Gate:
         logger.warning("the cache is not that of this cluster: %s", conflict)
         await self._join_cluster(identity, is_provisional=False)
 
-    async def _attempt_passage(self) -> bool:
+    async def _try_join_cluster(self) -> bool:
         config, own = self._config, self._label.identity
         reports = await self._survey.collect_reports(self._members, self._create_report())
         if own is None:
@@ -285,7 +285,7 @@ class Gate:
     async def _repeat_until_passed(self) -> None:
         while True:
             try:
-                if await self._attempt_passage():
+                if await self._try_join_cluster():
                     return
             except (UnavailableError, OSError) as error:
                 log_failure("joining a cluster", error)

@@ -8,7 +8,6 @@ from pathlib import Path
 import msgspec
 
 from refbank.errors import ConflictError
-from refbank.files import create_directory, read_checked_file, sync_directory, write_checked_file
 from refbank.formats import decode_record
 from refbank.protocol.identity import (
     ClusterIdentity,
@@ -19,6 +18,12 @@ from refbank.protocol.identity import (
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.identity.ballots import AcceptorState
+from refbank.system.files import (
+    create_directory,
+    read_checked_file,
+    sync_directory,
+    write_checked_file,
+)
 
 LABEL_FILE_NAME = "cluster"
 LABEL_FORMAT_VERSION = 1

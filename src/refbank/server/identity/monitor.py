@@ -13,6 +13,7 @@ from refbank.protocol.identity import ClusterIdentity, encode_identity, format_c
 from refbank.protocol.messages import Problem
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
+from refbank.server.identity.join_decision import IdentityReport, decide_standing
 from refbank.server.identity.label import (
     Label,
     is_cache_only,
@@ -21,8 +22,7 @@ from refbank.server.identity.label import (
     read_label,
     write_label,
 )
-from refbank.server.identity.standing import IdentityReport, decide_standing
-from refbank.server.identity.survey import Survey
+from refbank.server.identity.poller import IdentityPoller
 
 _SURVEY_INTERVAL_SECONDS = 0.5
 # While a voter of its cluster is live, a scoring node relies mostly on that voter's surveys.
@@ -41,7 +41,7 @@ class IdentityMonitor:
         self._saved_label = read_label(config.data_directory)
         self._is_cache_only = is_cache_only(config)
         self._foreign_nodes: dict[str, tuple[str | None, float]] = {}
-        self.is_outvoted = False  # Another cluster prevails; the node must restart into the gate.
+        self.is_superseded = False  # Another cluster prevails; the node must restart into the gate.
 
     def get_identity(self) -> ClusterIdentity:
         recorded = self._catalog.identity
@@ -112,9 +112,9 @@ class IdentityMonitor:
 
     async def wait_until_outvoted(self) -> None:
         """Return once another cluster prevails. While its own has a quorum, none can."""
-        survey, surveyed_at = Survey(self._config, self._catalog), -math.inf
+        survey, surveyed_at = IdentityPoller(self._config, self._catalog), -math.inf
         try:
-            while not self.is_outvoted:
+            while not self.is_superseded:
                 await asyncio.sleep(_SURVEY_INTERVAL_SECONDS)
                 if not self._is_survey_due(time.monotonic() - surveyed_at):
                     continue
@@ -129,7 +129,7 @@ class IdentityMonitor:
                     is_cache_only=self._is_cache_only,
                 )
                 if standing.identity is not None:
-                    self.is_outvoted = True
+                    self.is_superseded = True
                     logger.warning(
                         "the peers run cluster_id=%s; restarting", standing.identity.cluster_id
                     )

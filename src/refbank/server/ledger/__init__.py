@@ -1,1 +1,1 @@
-"""Durable data of a storage node: ingest, replication, repair and garbage collection."""
+"""Acknowledges contributions and retractions, and reads the unpublished tail."""

@@ -23,14 +23,11 @@ from refbank.protocol.ledger import (
     Retraction,
     compute_contribution_id,
 )
+from refbank.server.admission.backlog import Backlog
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger import held_uploads
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.backlog import Backlog
-from refbank.server.ledger.held_upload_writer import HeldUploadWriter
-from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import (
     KnownUploads,
     Screening,
@@ -40,8 +37,11 @@ from refbank.server.ledger.ingest_decision import (
     decide_upload,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
-from refbank.server.ledger.screening import encode_approval
 from refbank.server.ledger.tail import ENTRY_DECODER
+from refbank.server.review import held_uploads
+from refbank.server.review.held_upload_writer import HeldUploadWriter
+from refbank.server.review.held_uploads import HeldEntry
+from refbank.server.review.screening import encode_approval
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -193,7 +193,7 @@ class Ingest:
             seen = await self.read_ledger(upload_keys)
             known = await self._find_known_uploads(seen, upload)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
-                screening = Screening(await archive.screen.find_suspicion(upload, vectors))
+                screening = Screening(await archive.screen.find_hold_reason(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)

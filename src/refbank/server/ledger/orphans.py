@@ -14,12 +14,12 @@ from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.server.admission.backlog import Backlog
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.backlog import Backlog
-from refbank.server.ledger.entry_copies import EntriesByPartType
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
 from refbank.storage.blobs import MissingBlobError

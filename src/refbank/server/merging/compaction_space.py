@@ -13,9 +13,9 @@ import msgspec
 from refbank.banks.disk_space import InsufficientSpaceError, check_spare_space
 from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import start_background_task
-from refbank.server.ledger.archive import Archive
 from refbank.server.scoring.placement import Placement
 
 Writer = Literal["compaction", "merge"]

@@ -13,16 +13,16 @@ from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Problem
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import log_failure
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.prepared_compaction import CompactionRequest
 from refbank.server.merging.compaction_space import CompactionSpace
-from refbank.server.merging.workers import WorkerPool
 from refbank.server.scoring.placement import Placement
+from refbank.server.workers.pool import WorkerPool
 
 # After a failure, as on a full disk, the compactor is idle this much longer than it worked.
 _RETRY_IDLE_RATIO = 3

@@ -14,18 +14,18 @@ from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.server.admission.backlog import Backlog
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.archive import Archive
-from refbank.server.ledger.backlog import Backlog
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.tree_tasks import TreeRunner
-from refbank.server.merging.workers import WorkerPool
 from refbank.server.scoring.placement import Placement
+from refbank.server.workers.pool import WorkerPool
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 

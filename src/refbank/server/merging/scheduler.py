@@ -7,11 +7,11 @@ import functools
 import time
 
 from refbank.failpoints import trigger_failpoint
+from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
-from refbank.server.ledger.archives import Archives
-from refbank.server.ledger.backlog import Backlog, PendingWork
 from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
 from refbank.server.merging.leases import Lease
 from refbank.server.merging.publication import MergeServices, Publication

@@ -17,9 +17,9 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import OverloadedError, RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import Member
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster.peers import Peers
-from refbank.server.ledger.archive import Archive
-from refbank.server.merging.workers import WorkerPool
+from refbank.server.workers.pool import WorkerPool
 
 # Another node must first load the whole bank, which costs more than a tree that takes this long.
 _LOCAL_SECONDS = 15.0

@@ -8,10 +8,10 @@ from typing import Any, Literal
 
 import msgspec
 
-from refbank.files import read_checked_file, write_checked_file
 from refbank.formats import decode_record
 from refbank.server.etcd.wal import WalChecksum
 from refbank.server.rejoin.progress import Progress
+from refbank.system.files import read_checked_file, write_checked_file
 
 STATE_FILE_NAME = "progress"
 STATE_FORMAT_VERSION = 1

@@ -6,12 +6,12 @@ import asyncio
 import time
 from collections.abc import Collection, Mapping
 
-from refbank.scoring.local.memory import MemoryGuard
+from refbank.replication.memory import MemoryGuard
+from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.distribution.cache import select_relayed_blobs
-from refbank.server.ledger.archives import Archives
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import Demand
 from refbank.server.scoring.replica import BankReplica

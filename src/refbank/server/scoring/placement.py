@@ -10,13 +10,13 @@ from pathlib import Path
 import msgspec
 
 from refbank.errors import RefbankError, UnavailableError
-from refbank.files import read_checked_file
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState, Peers, rank_members
 from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
+from refbank.system.files import read_checked_file
 
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
 _RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards

@@ -12,14 +12,14 @@ from refbank.banks.export import rebuild_index
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.scores import ScoreQuery
-from refbank.scoring.local.memory import MemoryGuard
-from refbank.scoring.local.subscriber import LoadedVersion, Subscriber
-from refbank.scoring.local.threads import run_at_low_priority
+from refbank.replication.memory import MemoryGuard
+from refbank.replication.subscriber import LoadedVersion, Subscriber
+from refbank.replication.threads import run_at_low_priority
+from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import delete_other_blobs
-from refbank.server.ledger.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.storage.blobs import MissingBlobError
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use

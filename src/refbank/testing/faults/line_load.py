@@ -16,7 +16,7 @@ import numpy as np
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.station import Station
-from refbank.station.replica_status import ScoringMode
+from refbank.station.replica.status import ScoringMode
 from refbank.testing.faults.part_types import COLOCATED
 from refbank.testing.history import HistoryWriter, events
 from refbank.vectors import Vectors

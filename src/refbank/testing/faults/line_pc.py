@@ -14,8 +14,8 @@ import msgspec
 import numpy as np
 
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
-from refbank.scoring.local.sharing import SHARING_DIRECTORY_VARIABLE
-from refbank.station.replica_status import ScoringMode
+from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
+from refbank.station.replica.status import ScoringMode
 from refbank.testing.faults import audit, line_load
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
 from refbank.testing.faults.part_types import COLOCATED

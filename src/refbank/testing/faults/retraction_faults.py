@@ -11,7 +11,7 @@ import numpy as np
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.ledger import Receipt
 from refbank.station import Station
-from refbank.station.replica_status import ScoringPath
+from refbank.station.replica.status import ScoringPath
 from refbank.testing.faults import audit
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
 from refbank.testing.faults.part_types import INSPECTED

@@ -23,7 +23,7 @@ from refbank.deployment.topology import MetadataKind, NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.scoring.local.sharing import SHARING_DIRECTORY_VARIABLE
+from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.plant import create_recording_client

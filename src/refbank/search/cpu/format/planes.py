@@ -20,7 +20,6 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
-from refbank.search.cpu.build.kmeans import run_kmeans
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
     CENTER_BUFFERS,
@@ -45,6 +44,7 @@ from refbank.search.cpu.format.projection import (
     ZERO,
 )
 from refbank.search.cpu.format.segment import Segment
+from refbank.search.cpu.indexing.kmeans import run_kmeans
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
 from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
 from refbank.search.cpu.runtime.simd import (

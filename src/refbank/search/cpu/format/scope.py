@@ -7,10 +7,10 @@ import weakref
 from collections.abc import Sequence
 from functools import cached_property
 
-from refbank.search.cpu.build.strata import NormRange
 from refbank.search.cpu.format.homes import NO_HOMES
 from refbank.search.cpu.format.layout import SUBINDEX
 from refbank.search.cpu.format.subindex import Subindex, group_subindexes
+from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.query.samples import RowSample, draw_samples
 from refbank.search.cpu.query.ties import TiedRows
 from refbank.search.cpu.runtime.structs import Struct

@@ -9,9 +9,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.search.cpu.build.encoding import ENCODE_TASK, allocate_encoding_buffers, encode_leaves
-from refbank.search.cpu.build.ordering import order_rows
-from refbank.search.cpu.build.strata import NormRange, compute_norms
 from refbank.search.cpu.format.layout import (
     BOX_AXES,
     BOX_BLOCK_SIZE,
@@ -25,6 +22,13 @@ from refbank.search.cpu.format.layout import (
     count_blocks,
 )
 from refbank.search.cpu.format.partition import Indices, Partition
+from refbank.search.cpu.indexing.encoding import (
+    ENCODE_TASK,
+    allocate_encoding_buffers,
+    encode_leaves,
+)
+from refbank.search.cpu.indexing.ordering import order_rows
+from refbank.search.cpu.indexing.strata import NormRange, compute_norms
 from refbank.search.cpu.runtime.structs import allocate_aligned, create_struct
 from refbank.search.cpu.runtime.threads import (
     MIN_THREAD_ROWS,

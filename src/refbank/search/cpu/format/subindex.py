@@ -10,8 +10,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.search.cpu.build.strata import NormRange, compute_norms
-from refbank.search.cpu.build.training import train_partition
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import (
     CELL,
@@ -27,6 +25,8 @@ from refbank.search.cpu.format.partition import Partition
 from refbank.search.cpu.format.planes import Planes
 from refbank.search.cpu.format.segment import Segment, encode_segment
 from refbank.search.cpu.format.separators import Separators
+from refbank.search.cpu.indexing.strata import NormRange, compute_norms
+from refbank.search.cpu.indexing.training import train_partition
 from refbank.search.cpu.runtime.structs import Struct, allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 

@@ -9,11 +9,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.search.cpu.build.strata import MIN_NORM, compute_norms
 from refbank.search.cpu.format.homes import encode_homes
 from refbank.search.cpu.format.layout import SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices, sort_labels
 from refbank.search.cpu.format.scope import Scope
+from refbank.search.cpu.indexing.strata import MIN_NORM, compute_norms
 from refbank.search.cpu.query.cascade import create_schedule, search_batch
 from refbank.search.cpu.query.samples import SAMPLE_SIZES
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO

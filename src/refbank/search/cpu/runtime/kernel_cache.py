@@ -17,7 +17,7 @@ import numba
 from blake3 import blake3
 from numba.core.serialize import dumps
 
-from refbank.files import read_checked_file, write_checked_file
+from refbank.system.files import read_checked_file, write_checked_file
 
 
 class KernelCacheFiles:

@@ -1,0 +1,1 @@
+"""Follows a part type's versions: the subscriber and its downloads."""

@@ -1,0 +1,205 @@
+"""Makes a segment from rows that are already here, so that only new rows cross a plant's link.
+
+A compaction's bases and a combined delta hold no new row. In order of preference, a segment is
+rebuilt from its row IDs, assembled from local rows and its other bytes, or downloaded whole. The
+result always has the segment's digest. See journal/distribution-compaction.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
+from contextlib import aclosing, closing
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.banks.local_rows import HEADER_BYTES, LocalRows, find_row_arrays, list_stored_manifests
+from refbank.banks.segments import ArrayExtent, decode_segment_header
+from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, build_base, encode_base
+from refbank.banks.store import read_manifest
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.replication.downloads import Download, RemoteBlob, WrongBytesError
+from refbank.replication.threads import run_at_low_priority
+from refbank.storage.blobs import BlobStore
+from refbank.system.memory import read_available_memory_bytes, release_free_memory
+from refbank.vectors import VectorIds
+
+_MIN_SEGMENT_BYTES = 2**17  # a smaller one costs less than the extra round trips
+_ANCESTOR_COUNT = 2  # those whose deltas the storage nodes still keep
+_MAX_RUN_COUNT = 256  # of local rows; each costs a round trip for the bytes that follow it
+_REBUILD_MEMORY_RATIO = 4  # free memory over the segment's size; a rebuild peaks at about half
+_MISMATCH_SECONDS = 3600.0  # after a rebuild with another digest, none is tried for this long
+_CHUNK_BYTES = 2**22
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _Segment:
+    """What a remote segment's header says. It is untrusted until the digest has been checked."""
+
+    kind: str
+    size: int
+    ids: ArrayExtent
+    vectors: ArrayExtent
+    sample_ids: ArrayExtent | None
+
+
+async def _read_ids(remote: RemoteBlob, extent: ArrayExtent) -> VectorIds:
+    content = await remote.read_bytes(extent.start, extent.stop)
+    if len(content) != extent.stop - extent.start or len(content) % 8:
+        raise WrongBytesError(f"{remote.url} sent {len(content)} bytes of an array of IDs")
+    return np.frombuffer(content, "<i8")
+
+
+def _select_local_runs(is_local: NDArray[np.bool_], row_bytes: int) -> NDArray[np.intp]:
+    """Return the ascending (start, stop) of the runs of local rows that repay a round trip."""
+    runs = np.flatnonzero(np.diff(is_local, prepend=False, append=False)).reshape(-1, 2)
+    lengths = runs[:, 1] - runs[:, 0]
+    longest = np.sort(np.argsort(-lengths)[:_MAX_RUN_COUNT])
+    return runs[longest[row_bytes * lengths[longest] >= _MIN_SEGMENT_BYTES]]
+
+
+async def _assemble_chunks(
+    remote: RemoteBlob, segment: _Segment, ids: VectorIds, rows: LocalRows, offset: int
+) -> AsyncGenerator[bytes]:
+    """Yield the segment from `offset`, and request only the bytes that `rows` lacks."""
+    first_byte, row_bytes = segment.vectors.start, 4 * segment.vectors.shape[1]
+    edges = _select_local_runs(rows.contains_rows(ids), row_bytes).ravel()
+    bounds = [0, *(first_byte + row_bytes * edges).tolist(), segment.size]
+    for index, (start, stop) in enumerate(pairwise(bounds)):  # remote and local runs alternate
+        start = max(start, offset)
+        if index % 2 == 0 and start < stop:
+            async with aclosing(remote.read_chunks(start, stop)) as chunks:
+                async for chunk in chunks:
+                    yield chunk
+            continue
+        while start < stop:
+            row, skipped_bytes = divmod(start - first_byte, row_bytes)
+            row_count = min(_CHUNK_BYTES // row_bytes + 1, (stop - first_byte) // row_bytes - row)
+            try:
+                vectors = await asyncio.to_thread(rows.read_vectors, ids[row : row + row_count])
+            except OSError as error:
+                raise UnavailableError(f"a local segment is unreadable: {error}") from error
+            yield (chunk := vectors.tobytes()[skipped_bytes:])
+            start += len(chunk)
+
+
+class Reconstructor:
+    def __init__(
+        self,
+        blobs: BlobStore,
+        fetch_blobs: Callable[[Iterable[str]], Awaitable[None]],
+        thread_count: int,
+    ) -> None:
+        self._blobs, self._fetch_blobs, self._thread_count = blobs, fetch_blobs, thread_count
+        self._rebuild_lock, self._rebuilds_after = asyncio.Lock(), 0.0
+
+    async def fetch_blob(
+        self, download: Download, remote: RemoteBlob, *, is_nearby: bool = False
+    ) -> None:
+        """Like `download.fetch_blob`. From a node that `is_nearby`, only a base is worth making."""
+        prefix = await remote.read_bytes(0, HEADER_BYTES)
+        if len(prefix) == remote.size and download.written_bytes == 0:
+            return await download.fetch_blob(remote, functools.partial(_yield_rest, prefix))
+        if (segment := _parse_segment(prefix, remote.size)) is None:
+            return await download.fetch_blob(remote)
+        if is_nearby and segment.kind != BASE_KIND:
+            return await download.fetch_blob(remote)
+        kinds = [DELTA_KIND]
+        if segment.kind == BASE_KIND:
+            kinds.append(BASE_KIND)
+            if not await self._fetch_skipped_deltas():
+                return await download.fetch_blob(remote)
+        ids = await _read_ids(remote, segment.ids)
+        rows = await asyncio.to_thread(LocalRows, self._blobs, kinds, segment.vectors.shape[1])
+        is_local = rows.contains_rows(ids)
+        if is_local.all() and await self._rebuild_base(download, remote, segment, ids, rows):
+            return None
+        if not is_local.any():
+            return await download.fetch_blob(remote)
+        assemble = functools.partial(_assemble_chunks, remote, segment, ids, rows)
+        return await download.fetch_blob(remote, assemble)
+
+    async def _fetch_skipped_deltas(self) -> bool:
+        """Fetch the rows that reached the old bases before the compaction.
+
+        Return whether an earlier version's bases are here at all.
+        """
+        blobs = self._blobs
+        stored = await asyncio.to_thread(list_stored_manifests, blobs)
+        if not any(all(shard.base in blobs for shard in item.shards) for item in stored):
+            return False
+        manifests = stored[:1]
+        with contextlib.suppress(UnavailableError):  # They may have left retention.
+            # These repeat the rows of the last skipped deltas, which are then assembled from them.
+            await self._fetch_blobs([d for shard in stored[0].shards for d in shard.deltas])
+            while len(manifests) <= _ANCESTOR_COUNT and (digest := manifests[-1].previous_digest):
+                if all(shard.base in blobs for shard in manifests[-1].shards):
+                    break
+                await self._fetch_blobs([digest])
+                manifests.append(await asyncio.to_thread(read_manifest, blobs, digest))
+            shards = [shard for item in manifests for shard in item.shards if shard.base in blobs]
+            await self._fetch_blobs([digest for shard in shards for digest in shard.deltas])
+        return True
+
+    async def _rebuild_base(
+        self,
+        download: Download,
+        remote: RemoteBlob,
+        segment: _Segment,
+        ids: VectorIds,
+        rows: LocalRows,
+    ) -> bool:
+        """Return whether the base is stored. Another release may encode it otherwise."""
+        if segment.sample_ids is None or time.monotonic() < self._rebuilds_after:
+            return False
+        sample_ids = await _read_ids(remote, segment.sample_ids)
+        if not rows.contains_rows(sample_ids).all():
+            return False
+
+        def rebuild_base() -> None:
+            release_free_memory()  # what earlier rebuilds and deltas have left adds to the peak
+            index = build_base(rows.read_vectors, np.sort(ids), sample_ids, self._thread_count)
+            with closing(self._blobs.create_writer()) as writer:
+                for chunk in encode_base(index, sample_ids):
+                    writer.write(chunk)
+                writer.commit(download.digest)
+
+        async with self._rebuild_lock:
+            started_at = time.monotonic()
+            lacks_memory = read_available_memory_bytes() < _REBUILD_MEMORY_RATIO * segment.size
+            if lacks_memory or started_at < self._rebuilds_after:
+                return False
+            try:
+                await run_at_low_priority(rebuild_base)
+            except (UnavailableError, InvalidInputError, FileNotFoundError) as error:
+                logger.warning(
+                    "downloading base %s; its rebuild failed: %s", download.digest, error
+                )
+                self._rebuilds_after = time.monotonic() + _MISMATCH_SECONDS
+                return False
+        logger.info("rebuilt base %s in %.1f s", download.digest, time.monotonic() - started_at)
+        await asyncio.to_thread(download.partial.discard)
+        await run_at_low_priority(release_free_memory)
+        return True
+
+
+async def _yield_rest(content: bytes, offset: int) -> AsyncGenerator[bytes]:
+    yield content[offset:]
+
+
+def _parse_segment(prefix: bytes, size: int | None) -> _Segment | None:
+    with contextlib.suppress(InvalidInputError):
+        kind, extents, expected_size = decode_segment_header(prefix)
+        if (arrays := find_row_arrays(kind, extents)) and expected_size == size:
+            segment = _Segment(kind, expected_size, *arrays, extents.get(SAMPLE_IDS_NAME))
+            return segment if segment.size >= _MIN_SEGMENT_BYTES else None
+    return None

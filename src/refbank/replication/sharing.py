@@ -1,0 +1,164 @@
+"""Lets the stations of one PC find each other, so that they download and store each blob once.
+
+Each station keeps a complete replica in its own state directory, made of hard links to the same
+files. Nothing here is trusted or durable: what another station offers is checked against its
+digest, and after any failure a station fetches its own copy.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import os
+import sys
+import threading
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import psutil
+from blake3 import blake3
+
+from refbank.formats import DECODE_ERRORS
+from refbank.replication.source import BlobSource
+from refbank.replication.threads import run_at_low_priority
+from refbank.storage.blobs import BlobStore
+from refbank.system.files import create_directory, sync_directory, write_file_atomically
+
+SHARING_DIRECTORY_VARIABLE = "REFBANK_SHARING_DIRECTORY"
+LOCK_POLL_SECONDS = 0.02
+_LOCK_REFRESH_SECONDS = 1.0
+_STALLED_LOCK_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+def find_sharing_directory() -> Path:
+    if directory := os.environ.get(SHARING_DIRECTORY_VARIABLE):
+        return Path(directory).absolute()
+    cache = os.environ.get("LOCALAPPDATA" if sys.platform == "win32" else "XDG_CACHE_HOME")
+    return Path(cache or os.path.expanduser("~/.cache"), "refbank", "stations")
+
+
+def _compute_name(text: str) -> str:
+    return blake3(os.fsencode(text)).hexdigest(12)
+
+
+class HostLock:
+    """Prevents duplicate work, and guards no data: a dead or stalled holder loses it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._released: threading.Event | None = None
+
+    def _is_abandoned(self) -> bool:
+        holder = self._path.read_text("ascii")
+        is_dead = holder.isdecimal() and not psutil.pid_exists(int(holder))
+        return is_dead or abs(time.time() - self._path.stat().st_mtime) > _STALLED_LOCK_SECONDS
+
+    def _refresh_until(self, released: threading.Event) -> None:
+        while not released.wait(_LOCK_REFRESH_SECONDS):
+            with contextlib.suppress(OSError):
+                os.utime(self._path)
+
+    def try_acquire(self) -> bool:
+        """Return whether to proceed, which is also so if the lock cannot be written."""
+        try:
+            try:
+                with self._path.open("x", encoding="ascii") as file:
+                    file.write(str(os.getpid()))
+            except FileExistsError:
+                with contextlib.suppress(FileNotFoundError):
+                    if self._is_abandoned():
+                        self._path.unlink()
+                return False
+        except (OSError, ValueError, OverflowError):
+            return True
+        self._released = threading.Event()
+        threading.Thread(target=self._refresh_until, args=[self._released], daemon=True).start()
+        return True
+
+    def release(self) -> None:
+        if self._released is not None:
+            self._released.set()
+            with contextlib.suppress(OSError):
+                self._path.unlink()
+
+
+class Peer(msgspec.Struct, frozen=True):
+    blob_directory: str
+    process_id: int
+
+
+def _read_peer(path: Path) -> Peer | None:
+    with contextlib.suppress(OSError, *DECODE_ERRORS):
+        return msgspec.json.decode(path.read_bytes(), type=Peer)
+    return None
+
+
+class HostRegistry:
+    """The replicas of one part type on this PC, as one small file for each."""
+
+    def __init__(self, directory: Path, part_type: str, blob_directory: Path) -> None:
+        self._directory, self._prefix = directory, _compute_name(part_type)
+        self._own = Peer(os.fspath(blob_directory), os.getpid())
+        self._path = directory / f"{self._prefix}-{_compute_name(self._own.blob_directory)}.peer"
+
+    def register_replica(self) -> None:
+        """Also forget the replicas that no longer exist."""
+        if _read_peer(self._path) == self._own:
+            return
+        try:
+            create_directory(self._directory)
+            write_file_atomically(self._path, msgspec.json.encode(self._own))
+            for path in self._directory.glob("*.peer"):
+                if (peer := _read_peer(path)) is None or not os.path.isdir(peer.blob_directory):
+                    path.unlink(missing_ok=True)
+        except OSError as error:
+            logger.warning("this replica is not shared with other stations: %s", error)
+
+    def list_peers(self) -> list[Peer]:
+        """Return the registered replicas, this one included."""
+        with contextlib.suppress(OSError):
+            return list(filter(None, map(_read_peer, self._directory.glob(f"{self._prefix}-*"))))
+        return []
+
+    def create_lock(self, key: str) -> HostLock:
+        return HostLock(self._directory / f"{_compute_name(self._prefix + key)}.lock")
+
+
+class SharingSource:
+    """A BlobSource that asks this PC's other replicas before `source`."""
+
+    def __init__(self, source: BlobSource, blobs: BlobStore, registry: HostRegistry) -> None:
+        self._source, self._blobs, self._registry = source, blobs, registry
+
+    def _link_blobs(self, digests: list[str]) -> list[str]:
+        blobs = self._blobs
+        for peer in self._registry.list_peers():
+            for digest in [digest for digest in digests if digest not in blobs]:
+                with contextlib.suppress(OSError):
+                    os.link(Path(peer.blob_directory, digest), blobs.get_path(digest))
+                    if blobs.verify(digest):
+                        sync_directory(blobs.directory)
+        return [digest for digest in digests if digest not in blobs]
+
+    async def link_blobs(self, digests: Iterable[str]) -> list[str]:
+        """Take what the other replicas have, and return the digests that are still absent."""
+        if missing := [digest for digest in digests if digest not in self._blobs]:
+            return await run_at_low_priority(lambda: self._link_blobs(missing))
+        return []
+
+    async def fetch_blobs(self, digests: Iterable[str]) -> None:
+        if not (missing := await self.link_blobs(digests)):
+            return
+        lock = self._registry.create_lock("download")
+        while not lock.try_acquire():
+            await asyncio.sleep(LOCK_POLL_SECONDS)
+        try:
+            if missing := await self.link_blobs(missing):
+                await self._source.fetch_blobs(missing)
+        finally:
+            lock.release()

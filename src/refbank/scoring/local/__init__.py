@@ -1,1 +1,0 @@
-"""Versions of a bank in this process's memory."""

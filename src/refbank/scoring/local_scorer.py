@@ -1,0 +1,146 @@
+"""The BankScorer that searches a subscriber's shards in the calling process."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import msgspec
+
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.call_options import CallOptions
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import PartType
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.replication.subscriber import Subscriber
+from refbank.replication.threads import create_low_priority_executor
+from refbank.scoring.scorer import check_extractor
+from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
+from refbank.vectors import VectorIds, Vectors, reshape_to_rows
+
+T = TypeVar("T")
+
+# A background search then runs beside live parts, so that a saturated line still gets updates.
+_MAX_PAUSE_SECONDS = 1.0
+
+
+class PriorityGate:
+    """Pauses the background searches of this process while a live part is searched."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._clock, self._lock = clock, threading.Lock()
+        self._live_count, self._updated_at = 0, clock()
+        self._paused_seconds: dict[Cancellation, float] = {}
+
+    def _update_searches(self, live_change: int) -> None:
+        now = self._clock()
+        elapsed_seconds = now - self._updated_at if self._live_count else 0.0
+        self._live_count, self._updated_at = self._live_count + live_change, now
+        for search in self._paused_seconds:
+            self._paused_seconds[search] += elapsed_seconds
+            may_pause = self._paused_seconds[search] < _MAX_PAUSE_SECONDS
+            (search.pause if self._live_count and may_pause else search.resume)()
+
+    @contextlib.contextmanager
+    def enter_live(self) -> Iterator[None]:
+        with self._lock:
+            self._update_searches(1)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._update_searches(-1)
+
+    @contextlib.contextmanager
+    def enter_background(self, search: Cancellation) -> Iterator[None]:
+        with self._lock:
+            self._update_searches(0)
+            self._paused_seconds[search] = 0.0
+            self._update_searches(0)
+        try:
+            yield
+        finally:
+            with self._lock:
+                del self._paused_seconds[search]
+
+
+_gate = PriorityGate()
+_background_executor = create_low_priority_executor("background-search")
+
+
+def _run_search(search: Callable[[], T], cancellation: Cancellation, options: CallOptions) -> T:
+    with contextlib.ExitStack() as stack:
+        if (timeout_seconds := options.timeout_seconds) is not None:
+            seconds = min(timeout_seconds, threading.TIMEOUT_MAX)
+            timer = threading.Timer(seconds, cancellation.cancel)
+            timer.start()
+            stack.callback(timer.cancel)
+        try:
+            if options.priority == "live":
+                with _gate.enter_live():
+                    return search()
+            stack.callback(cancellation.cancel)  # The caller may be interrupted.
+            with _gate.enter_background(cancellation):
+                return _background_executor.submit(search).result()
+        except SearchCancelledError:
+            raise UnavailableError(
+                f"the search on the replica exceeded timeout_seconds={timeout_seconds:.3g}"
+            ) from None
+
+
+class LocalScorer:
+    """Thread-safe. Its subscriber loads only committed versions, with all of their shards."""
+
+    def __init__(self, subscriber: Subscriber, part_type: PartType, thread_count: int) -> None:
+        self._subscriber, self.part_type, self._thread_count = subscriber, part_type, thread_count
+
+    def _select_version(self, query: ScoreQuery) -> tuple[Manifest, list[ExactIndex]]:
+        shards = range(self.part_type.shard_count)
+        # A version that is being prepared answers only if it is asked for by number.
+        manifests = (loaded.manifest for loaded in self._subscriber.list_versions())
+        digest = next((m.digest for m in manifests if m.version == query.version), None)
+        named_query = msgspec.structs.replace(query, digest=digest)
+        if (selected := self._subscriber.select_version(named_query, shards)) is None:
+            version = query.version or query.min_version
+            raise UnavailableError(f"the replica has not loaded version={version}")
+        manifest = selected[0]
+        is_named = manifest.version == (query.version or query.min_version)
+        if is_named and query.digest not in (None, manifest.digest):
+            raise UnavailableError(
+                f"version={manifest.version} has digest={manifest.digest} in the replica; "
+                f"expected {query.digest}"
+            )
+        if manifest.row_count == 0:
+            raise NotFoundError(
+                f"version={manifest.version} of part_type={self.part_type.name!r} is an empty bank"
+            )
+        return selected
+
+    def score_patches(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        check_extractor(self.part_type, query.extractor_id)
+        reshape_to_rows(patches, self.part_type.dimension, name="patches, as rows,")
+        manifest, indexes = self._select_version(query)
+        cancellation = Cancellation()
+        search = functools.partial(
+            CPU_BACKEND.search_indexes,
+            indexes,
+            patches,
+            excluded_row_ids=excluded_ids,
+            top_count=query.top_count,
+            sufficient_distance=query.sufficient_distance,
+            thread_count=self._thread_count,
+            cancellation=cancellation,
+        )
+        distances, vector_ids = _run_search(search, cancellation, options)
+        result = ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
+        return result.finalize(query.top_count, query.threshold)

@@ -1,0 +1,110 @@
+"""Divides rows into cells. The choice affects speed, never results."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from refbank.search.cpu.format.centers import CenterCodes
+from refbank.search.cpu.format.partition import Indices
+from refbank.search.cpu.indexing.kmeans import label_connected_clusters, run_kmeans
+from refbank.search.cpu.indexing.statistics import (
+    PROBE_COUNT,
+    Matrix,
+    compute_squared_norms,
+    get_quantile,
+    normalize_offsets,
+    sample_rows,
+)
+from refbank.vectors import Vectors
+
+MIN_ROWS_PER_CLUSTER = 256
+SAMPLE_ROWS_PER_CLUSTER = 48
+
+# Two clusters share a cell if their centers are within this multiple of the smaller median radius.
+LINK_RATIO = 1.6
+MIN_RADIUS_SAMPLE_ROWS = 8
+BALL_RATIO = (
+    2.5  # A row farther than this many median radii from its cluster's center is an outlier.
+)
+# A cluster is wide if its ball contains this share of the other components' clusters.
+WIDE_FRACTION = 0.005
+DOMINANT_FRACTION = 0.9  # A component with this share of the clusters absorbs all others.
+REMAINDER_LABEL = 1
+
+# Planes replace the upper levels of the k-d tree, which are better if more rows than this survive.
+MAX_PLANE_SURVIVAL = 0.35
+MIN_PLANE_QUERIES = 200_000  # Fewer queries do not repay building the planes.
+# Smaller cells pad too many leaves, and the table of a larger one exceeds its memory budget.
+MIN_PLANE_ROWS, MAX_PLANE_ROWS = 50_000, 2_500_000
+
+
+def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple[Indices, Indices]:
+    """Return the labels of `training.train_partition`. A cell is a component of linked clusters.
+
+    A ball that spans several components must be visited by many queries. Such clusters, and the
+    outliers that would widen a ball, all go to one remainder cell.
+    """
+    cluster_count = min(len(vectors) // MIN_ROWS_PER_CLUSTER, int(2 * len(vectors) ** 0.5))
+    sample = sample_rows(vectors, np.arange(len(vectors)), cluster_count * SAMPLE_ROWS_PER_CLUSTER)
+    centers, samples = run_kmeans(sample, cluster_count, 1, thread_count)
+    radii = np.full(len(centers), np.nan)
+    for index, rows in enumerate(samples):
+        if len(rows) >= MIN_RADIUS_SAMPLE_ROWS:
+            median = get_quantile(compute_squared_norms(rows - centers[index]), 0.5)
+            radii[index] = np.sqrt(median * len(rows) / (len(rows) - 1))
+    offsets = centers.astype(np.float64) - np.median(centers, axis=0)
+    norms = compute_squared_norms(offsets)
+    distances = norms[:, None] + norms - 2 * offsets @ offsets.T
+    components = _link_clusters(distances, radii)
+    is_largest = components == np.bincount(components).argmax()
+    is_largest |= is_largest.mean() > DOMINANT_FRACTION
+    has_planes = (
+        query_count > MIN_PLANE_QUERIES
+        and MIN_PLANE_ROWS <= len(vectors) <= MAX_PLANE_ROWS
+        and is_largest.mean() > 0.5
+        and _estimate_plane_survival(centers, samples) < MAX_PLANE_SURVIVAL
+    )
+    if is_largest.all() and not has_planes:
+        return np.zeros(len(vectors), np.int64), np.zeros(len(vectors), np.int64)
+    clusters, scores = CenterCodes.encode(centers).find_nearest(vectors, thread_count)
+    if has_planes:
+        return np.zeros(len(vectors), np.int64), 1 + clusters
+    radii[np.isnan(radii)] = np.median(radii[~np.isnan(radii)])
+    is_foreign = components[:, None] != components
+    is_contained = is_foreign & (distances <= np.square(LINK_RATIO * radii))
+    is_wide = np.isin(components, components[is_contained.mean(axis=0) > WIDE_FRACTION])
+    is_remainder = is_wide[clusters] | (scores > np.square(BALL_RATIO * radii)[clusters])
+    labels = np.where(is_remainder, REMAINDER_LABEL, 2 + components[clusters])
+    return labels, np.zeros_like(labels)
+
+
+def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:
+    """Return each cluster's connected component in the graph of overlapping clusters.
+
+    Ball bounds cannot separate overlapping clusters. As one cell they cost a query one
+    projection, and the k-d tree of its leaves does the pruning. `distances` are squared.
+    """
+    links = distances <= np.square(LINK_RATIO * np.minimum(radii[:, None], radii))
+    # A cluster too small to have a radius usually holds the outermost rows of its neighbor.
+    small = np.flatnonzero(np.isnan(radii))
+    neighbors = np.where(np.isnan(radii), np.inf, distances[small]).argmin(axis=1)
+    is_near = distances[small, neighbors] <= np.square(2 * LINK_RATIO * radii[neighbors])
+    links[small, neighbors] = links[neighbors, small] = is_near
+    return label_connected_clusters(links)
+
+
+def _estimate_plane_survival(centers: Vectors, samples: list[Vectors]) -> float:
+    """Return the share of the sample that supporting hyperplanes do not prune for its own rows."""
+    origin, sizes = np.median(centers, axis=0), np.array([len(rows) for rows in samples])
+    rows, _ = normalize_offsets(np.concatenate(samples), origin)
+    labels, starts = np.repeat(np.arange(len(sizes)), sizes), np.cumsum(sizes) - sizes
+    means = np.add.reduceat(rows, starts) / sizes[:, None].astype(np.float32)
+    probes = np.linspace(0, len(rows) - 1, PROBE_COUNT, dtype=np.int64)
+    norms, anchors = compute_squared_norms(rows), means[labels[probes]]
+    distances = np.partition(norms - 2 * rows[probes] @ rows.T, 1, axis=1)[:, 1] + norms[probes]
+    heights = rows @ anchors.T - np.einsum("ij,ij->i", rows, means[labels])[:, None]
+    probe_heights = np.einsum("ij,ij->i", rows[probes], anchors) - means @ rows[probes].T
+    separations = np.linalg.norm(means[:, None] - anchors, axis=2)
+    gaps = probe_heights - np.maximum.reduceat(heights, starts)
+    survives = gaps <= np.sqrt(np.maximum(distances, 0)) * separations
+    return float(np.average(survives.mean(axis=1), weights=sizes))

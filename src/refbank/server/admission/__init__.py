@@ -1,0 +1,1 @@
+"""Decides whether the merge backlog has room for an upload."""

@@ -1,0 +1,188 @@
+"""A storage node's polled view of pending work and leases, and admission control on it."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+
+from refbank.errors import InvalidInputError, OverloadedError
+from refbank.protocol.messages import PartType
+from refbank.server.admission.backlog_limits import (
+    MAX_UPLOAD_SECONDS,
+    AdmissionDecision,
+    MergeContext,
+    PendingUpload,
+    PendingUploads,
+)
+from refbank.server.admission.merge_costs import MergeCosts
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.concurrency import SingleFlight
+from refbank.server.ledger.tail import Tail
+from refbank.server.workers.pool import WorkerPool
+from refbank.storage.metadata import Record
+from refbank.vectors import Vectors
+
+POLL_INTERVAL_SECONDS = 0.5
+_IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
+_MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
+_EMPTY_TAIL = Tail()
+
+
+@dataclass
+class PendingWork:
+    """Times are those at which this node observed each state, on its monotonic clock."""
+
+    head_version: int
+    revision: int = 0
+    first_seen_at: float = field(default_factory=time.monotonic)
+    changed_at: float = field(default_factory=time.monotonic)
+    tail: Tail = field(default_factory=Tail)
+    tail_revision: int = 0
+    tail_read_at: float = 0.0
+    retry_seconds: float = 0.0  # the delay after this node's last failed merge
+    retry_at: float = 0.0
+    lease: Record | None = None
+    lease_changed_at: float = field(default_factory=time.monotonic)
+
+
+class Backlog:
+    def __init__(self, coordinator: Coordinator, merge_thread_count: int) -> None:
+        self._coordinator, self._catalog = coordinator, coordinator.catalog
+        self.pending: dict[str, PendingWork] = {}
+        self._idle_poll_due_at = 0.0
+        self._thread_count = merge_thread_count
+        self._costs: dict[str, MergeCosts] = {}
+        self._samplings = SingleFlight()
+        self._waiting_counts: Counter[str] = Counter()
+        self.workers = WorkerPool()  # not that of the merges, which would delay admission
+
+    async def poll_backlog(self) -> None:
+        store, now, own = self._coordinator.store, time.monotonic(), self._coordinator.peers.member
+        if not self.pending and now < self._idle_poll_due_at:
+            return
+        storage_count = sum(member.group is not None for member in self._catalog.list_members())
+        self._idle_poll_due_at = now + storage_count / _IDLE_POLLS_PER_SECOND
+        names = [name for name, p in self._catalog.part_types.items() if p.group == own.group]
+        polled_keys = [keys.PENDING, keys.LEASES]
+        if len(names) <= _MAX_POLLED_PART_TYPE_COUNT:
+            polled_keys = [prefix + name for prefix in polled_keys for name in names]
+        result = await store.read_cached([keys.CATALOG_CHANGED, *polled_keys])
+        if own.voting:  # Heartbeats carry the catalog to the other nodes.
+            await self._coordinator.poll_catalog(result.get_revision(keys.CATALOG_CHANGED))
+        pending = {}
+        for name in names:
+            if not (revision := result.get_revision(keys.PENDING + name)):
+                continue
+            head, work = self._catalog.heads.get(name), self.pending.get(name)
+            if work is None or work.head_version != (head.version if head else 0):
+                work = PendingWork(head.version if head else 0)
+            # Uploads that wait for a sample are not a pause, after which a merge would start.
+            if work.revision != revision or self._waiting_counts[name]:
+                work.revision, work.changed_at = revision, now
+            if work.lease != (lease := result.records.get(keys.LEASES + name)):
+                work.lease, work.lease_changed_at = lease, now
+            # A long tail is reread less often, so that the cost stays linear in its length.
+            is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
+            if work.tail_revision != revision and is_due:
+                records = (await store.read_cached([keys.format_entry_prefix(name)])).records
+                work.tail = Tail.decode(records, name)
+                work.tail_revision, work.tail_read_at = revision, now
+            pending[name] = work
+        self.pending = pending
+
+    def _get_costs(self, name: str) -> MergeCosts:
+        head, costs, work = (
+            self._catalog.heads.get(name),
+            self._costs.get(name),
+            self._get_work(name),
+        )
+        if costs is None or costs.head != head:
+            costs = self._costs[name] = MergeCosts(head)
+        costs.update_tail(work.tail if work else _EMPTY_TAIL, time.monotonic())
+        return costs
+
+    def _get_work(self, name: str) -> PendingWork | None:
+        """Return the pending work, unless a commit has ended it since the last poll."""
+        head, work = self._catalog.heads.get(name), self.pending.get(name)
+        return work if work and work.head_version == (head.version if head else 0) else None
+
+    def _create_context(self, part_type: PartType) -> MergeContext:
+        head, work = self._catalog.heads.get(part_type.name), self._get_work(part_type.name)
+        return MergeContext(
+            part_type,
+            head.row_count if head else 0,
+            self._thread_count,
+            head.merge_slowdown if head else 1.0,
+            time.monotonic() - work.first_seen_at if work else 0.0,
+        )
+
+    def estimate_seconds(self, part_type: PartType, tail: Tail) -> list[float]:
+        """Return the share of each of `tail`'s contributions in the duration of their merge."""
+        uploads = PendingUploads(self._get_costs(part_type.name).list_tail_uploads(tail))
+        seconds: list[float] = uploads.estimate_seconds(self._create_context(part_type)).tolist()
+        return seconds
+
+    def _decide_admission(self, archive: Archive, upload: PendingUpload) -> AdmissionDecision:
+        if archive.name not in self.pending:
+            self._idle_poll_due_at = 0.0
+        uploads = self._get_costs(archive.name).get_uploads()
+        verdict = uploads.decide_admission(upload, self._create_context(archive.part_type))
+        if verdict.should_sample or verdict.needs_sample:
+            self._start_sampling(archive)
+        return verdict
+
+    def _start_sampling(self, archive: Archive) -> asyncio.Task[None]:
+        return self._samplings.start_task(
+            f"sampling of {archive.name}",
+            lambda: self._get_costs(archive.name).sample_tail(archive, self.workers),
+        )
+
+    async def _sample_upload(
+        self, archive: Archive, upload: PendingUpload, vectors: Vectors
+    ) -> PendingUpload:
+        """Wait for the tail's sample, and measure `upload` too if the verdict depends on it."""
+        await asyncio.shield(self._start_sampling(archive))
+        if not self._decide_admission(archive, upload).needs_sample:
+            return upload
+        costs = self._get_costs(archive.name)
+        return await costs.sample_candidate(archive, self.workers, upload, vectors)
+
+    def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
+        """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
+        verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
+        if verdict.refusal and not verdict.needs_sample:
+            raise _create_refusal(archive.name, verdict)
+
+    async def admit_upload(
+        self, archive: Archive, station_id: str, contribution_id: str, vectors: Vectors
+    ) -> None:
+        """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
+        name, upload = archive.name, PendingUpload(station_id, len(vectors))
+        self._get_costs(name).release_upload(contribution_id)  # of an attempt that failed
+        if (verdict := self._decide_admission(archive, upload)).needs_sample:
+            self._waiting_counts[name] += 1
+            try:
+                upload = await self._sample_upload(archive, upload, vectors)
+            finally:
+                self._waiting_counts[name] -= 1
+            verdict = self._decide_admission(archive, upload)
+        if verdict.own_seconds > MAX_UPLOAD_SECONDS and not math.isnan(upload.pair_seconds):
+            raise InvalidInputError(
+                f"merging the {len(vectors)} rows of vectors into part_type={name!r} would take "
+                f"about {verdict.own_seconds:.0f} s; the limit of one contribution is "
+                f"{MAX_UPLOAD_SECONDS:.0f} s, so check the features or split it"
+            )
+        if verdict.refusal:
+            raise _create_refusal(name, verdict)
+        self._get_costs(name).reserve_upload(contribution_id, upload, time.monotonic())
+
+
+def _create_refusal(name: str, verdict: AdmissionDecision) -> OverloadedError:
+    return OverloadedError(
+        f"the merge backlog of part_type={name!r} would have {verdict.refusal}; retry later"
+    )

@@ -1,0 +1,121 @@
+"""Decides whether a part type's merge backlog has room for an upload, without I/O.
+
+An acknowledgement starts a 15-minute clock, and the limits leave room for one failed merge. An
+upload counts until its version is committed, also if it is retracted.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.banks.costs import Seconds, estimate_merge_seconds, estimate_refinement_seconds
+from refbank.protocol.messages import PartType
+
+_MAX_AGE_SECONDS = 400.0
+# One station's limit is below that of all, so that its uploads leave room for the others.
+_MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
+_MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
+_MAX_COUNT, _MAX_STATION_COUNT = 5000, 4000
+MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
+# Of the uploads that are estimated at the worst case, which a slower processor can exceed.
+_BACKGROUND_SAMPLING_SECONDS, _MAX_UNSAMPLED_SECONDS = 100.0, 160.0
+_MIN_SAMPLING_GAIN_SECONDS = 20.0
+_BACKGROUND_REFINEMENT_SECONDS, _MAX_REFINEMENT_SECONDS = 100.0, 400.0  # likewise, among themselves
+
+
+@dataclass(frozen=True)
+class PendingUpload:
+    station_id: str
+    row_count: int
+    pair_seconds: float = np.nan  # see `estimate_merge_seconds`
+
+
+@dataclass(frozen=True)
+class MergeContext:
+    part_type: PartType
+    bank_row_count: int
+    thread_count: int
+    slowdown: float = 1.0
+    age_seconds: float = 0.0  # of the oldest pending entry
+
+
+@dataclass(frozen=True)
+class AdmissionDecision:
+    refusal: str | None  # the limit that the upload would exceed
+    own_seconds: float  # the estimate for merging it alone, without the slowdown
+    needs_sample: bool  # The verdict is final only once the unsampled uploads are sampled.
+    should_sample: bool  # A later verdict will probably need them.
+
+
+class PendingUploads:
+    """An immutable table of one part type's unpublished uploads."""
+
+    def __init__(self, uploads: Sequence[PendingUpload]) -> None:
+        self._station_indices: dict[str, int] = {}
+        indices = self._station_indices
+        self._stations = np.array([indices.setdefault(u.station_id, len(indices)) for u in uploads])
+        self._row_counts = np.array([upload.row_count for upload in uploads], np.int64)
+        self._pair_seconds = np.array([upload.pair_seconds for upload in uploads], np.float64)
+
+    def estimate_seconds(self, context: MergeContext) -> Seconds:
+        """Return each upload's share of the merge's duration, without the slowdown."""
+        return _estimate_seconds(context, self._row_counts, self._pair_seconds)
+
+    def decide_admission(self, upload: PendingUpload, context: MergeContext) -> AdmissionDecision:
+        station = self._station_indices.get(upload.station_id, len(self._station_indices))
+        stations = np.append(self._stations, station).astype(np.int64)
+        row_counts = np.append(self._row_counts, upload.row_count)
+        pair_seconds = np.append(self._pair_seconds, upload.pair_seconds)
+        is_own, is_unsampled = stations == station, np.isnan(pair_seconds)
+
+        def find_refusal(seconds: Seconds) -> str | None:
+            station_seconds = context.slowdown * np.bincount(stations, seconds)
+            excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
+            row_bytes, own = 4 * context.part_type.dimension, f"station_id={upload.station_id!r}"
+            limits = [
+                ("s since its oldest entry", context.age_seconds, _MAX_AGE_SECONDS),
+                ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
+                ("bytes", row_bytes * row_counts.sum(), _MAX_BYTES),
+                ("uploads", len(stations), _MAX_COUNT),
+                ("s of merging for this upload", seconds[-1], MAX_UPLOAD_SECONDS),
+            ]
+            if (own_count := np.count_nonzero(is_own)) > 1:
+                limits += [
+                    (f"s of merging for {own}", station_seconds[station], _MAX_STATION_SECONDS),
+                    (f"bytes of {own}", row_bytes * row_counts[is_own].sum(), _MAX_STATION_BYTES),
+                    (f"uploads of {own}", own_count, _MAX_STATION_COUNT),
+                ]
+            for unit, value, limit in limits:
+                if value > limit:
+                    return f"{value:.0f} {unit} (limit {limit:.0f})"
+            return None
+
+        seconds = _estimate_seconds(context, row_counts, pair_seconds)
+        least_seconds = _estimate_seconds(context, row_counts, np.nan_to_num(pair_seconds))
+        refusal, is_final = find_refusal(seconds), find_refusal(least_seconds) is not None
+        gain_seconds = context.slowdown * (seconds - least_seconds)[is_unsampled].sum()
+        threshold = _MIN_SAMPLING_GAIN_SECONDS if refusal else _MAX_UNSAMPLED_SECONDS
+        refinement_seconds = estimate_refinement_seconds(
+            context.part_type.dimension, int(row_counts[is_unsampled].sum()), context.thread_count
+        )
+        is_uncertain = gain_seconds > threshold or refinement_seconds > _MAX_REFINEMENT_SECONDS
+        own_seconds = float(_estimate_seconds(context, row_counts[-1:], pair_seconds[-1:])[0])
+        return AdmissionDecision(
+            refusal,
+            own_seconds,
+            needs_sample=not is_final and is_uncertain,
+            should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS
+            or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS,
+        )
+
+
+def _estimate_seconds(
+    context: MergeContext, row_counts: NDArray[np.int64], pair_seconds: Seconds
+) -> Seconds:
+    return estimate_merge_seconds(
+        context.part_type, context.bank_row_count, row_counts, pair_seconds, context.thread_count
+    )

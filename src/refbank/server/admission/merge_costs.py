@@ -1,0 +1,117 @@
+"""One node's estimates for the uploads that await one version of one part type."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from dataclasses import replace
+
+import numpy as np
+
+from refbank.banks.contributions import compute_digest_key
+from refbank.banks.tasks import Leaf
+from refbank.server.admission.backlog_limits import PendingUpload, PendingUploads
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster.catalog import Head
+from refbank.server.ledger.tail import Tail
+from refbank.server.workers.pool import WorkerPool
+from refbank.vectors import Vectors
+
+_RESERVATION_SECONDS = 30.0  # An admitted upload that is not in the tail by then has failed.
+_CANDIDATE_VALUE_COUNT = 2**24  # of an upload that is not stored yet, sent to the worker
+
+logger = logging.getLogger(__name__)
+
+
+class MergeCosts:
+    def __init__(self, head: Head | None) -> None:
+        self.head = head
+        self._tail = Tail()
+        self._reservations: dict[str, tuple[float, PendingUpload]] = {}  # with their expiry times
+        self._pair_seconds: dict[str, float] = {}  # by contribution ID
+        self._uploads: PendingUploads | None = None
+
+    def list_tail_uploads(self, tail: Tail) -> list[PendingUpload]:
+        return [
+            PendingUpload(
+                r.station_id, r.row_count, self._pair_seconds.get(r.contribution_id, np.nan)
+            )
+            for r in (contribution.receipt for contribution in tail.contributions)
+        ]
+
+    def update_tail(self, tail: Tail, now: float) -> None:
+        if tail is not self._tail:
+            self._tail, self._uploads = tail, None
+            for contribution in tail.contributions:
+                self.release_upload(contribution.receipt.contribution_id)
+        for contribution_id, (expires_at, _) in list(self._reservations.items()):
+            if expires_at < now:
+                self.release_upload(contribution_id)
+
+    def reserve_upload(self, contribution_id: str, upload: PendingUpload, now: float) -> None:
+        """Count an admitted upload until the polled tail lists it."""
+        self._reservations[contribution_id] = now + _RESERVATION_SECONDS, upload
+        self._uploads = None
+        if not np.isnan(upload.pair_seconds):
+            self._pair_seconds[contribution_id] = upload.pair_seconds
+
+    def release_upload(self, contribution_id: str) -> None:
+        if self._reservations.pop(contribution_id, None):
+            self._uploads = None
+
+    def get_uploads(self) -> PendingUploads:
+        if self._uploads is None:
+            reserved = [upload for _, upload in self._reservations.values()]
+            self._uploads = PendingUploads([*self.list_tail_uploads(self._tail), *reserved])
+        return self._uploads
+
+    async def sample_tail(self, archive: Archive, workers: WorkerPool) -> None:
+        """Measure the tail's unsampled uploads."""
+        started_at, contributions = time.monotonic(), self._tail.contributions
+        unsampled = [
+            c for c in contributions if c.receipt.contribution_id not in self._pair_seconds
+        ]
+        if unsampled:
+            blobs = [contribution.blob for contribution in unsampled]
+            results = await self._run_sampler(archive, workers, "measure_stored_uploads", blobs)
+            ids = [contribution.receipt.contribution_id for contribution in unsampled]
+            self._pair_seconds.update(zip(ids, results, strict=True))
+            self._uploads = None
+            seconds = round(time.monotonic() - started_at, 3)
+            fields = {"part_type": archive.name, "upload_count": len(ids), "seconds": seconds}
+            logger.info("sampled merge costs", extra={"fields": fields})
+
+    async def sample_candidate(
+        self, archive: Archive, workers: WorkerPool, upload: PendingUpload, vectors: Vectors
+    ) -> PendingUpload:
+        """Return `upload`, which is not stored yet, with its measured cost."""
+        count = _CANDIDATE_VALUE_COUNT // vectors.shape[1]
+        indices = np.random.default_rng().permutation(len(vectors))[:count]
+        rows = await asyncio.to_thread(vectors.take, indices, 0)
+        (pair_seconds,) = await self._run_sampler(
+            archive, workers, "measure_new_upload", rows, len(vectors)
+        )
+        return replace(upload, pair_seconds=pair_seconds)
+
+    async def _run_sampler(
+        self, archive: Archive, workers: WorkerPool, function_name: str, *arguments: object
+    ) -> list[float]:
+        leaves = [
+            Leaf(c.blob, 0, c.receipt.row_count, compute_digest_key(c.receipt.digest))
+            for c in self._tail.contributions
+        ]
+        manifest = await archive.read_manifest(self.head.digest) if self.head else None
+        await archive.fetcher.fetch_blobs([leaf.blob for leaf in leaves])
+        results: list[float] = await archive.fetcher.run_with_blobs(
+            lambda: workers.run_function(
+                archive.name,
+                f"refbank.banks.cost_sampling:{function_name}",
+                archive.store.directory,
+                archive.part_type.dimension,
+                manifest,
+                leaves,
+                *arguments,
+            )
+        )
+        return results

@@ -1,0 +1,1 @@
+"""A storage node's durable data: replication, repair and garbage collection."""

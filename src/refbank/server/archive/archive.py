@@ -1,0 +1,346 @@
+"""One node's copy of one part type's data: replication, catch-up, repair and collection."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from refbank.banks.store import PartTypeStore
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Member, PartType
+from refbank.protocol.transport import Transport
+from refbank.server.archive.collection import GarbageCollector
+from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
+from refbank.server.archive.prepared_compaction import PreparedCompaction
+from refbank.server.archive.transfers import BlobFetcher
+from refbank.server.cluster import keys
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.concurrency import Signal
+from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
+from refbank.server.review.held_uploads import list_held_blobs
+from refbank.server.review.screening import Screen
+from refbank.storage.blobs import MissingBlobError
+from refbank.system.files import sync_directory, sync_file
+
+RETAINED_VERSION_COUNT = 3
+_FULL_REPAIR_INTERVAL_SECONDS = 60.0
+_FULL_REPAIRS_PER_SECOND = 1.5  # of all nodes together; each costs the voters two transactions
+
+
+logger = logging.getLogger(__name__)
+
+
+class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
+    digests: list[str]
+    source_id: str
+    head_version: int  # the head that the writer's transaction is conditional on; 0 for none
+    entries: list[Contribution | Retraction] = []  # committed to the tail; see entry_copies.py
+
+
+class Archive:
+    def __init__(
+        self, name: str, store: PartTypeStore, coordinator: Coordinator, transport: Transport
+    ) -> None:
+        self.name, self.store, self._coordinator = name, store, coordinator
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
+        self.copies = EntryCopies(store.directory)
+        self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
+        self.collector = GarbageCollector(store.blobs)
+        self.compaction = PreparedCompaction(self.fetcher)
+        self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
+        self.version_changed = Signal()
+        self.screen = Screen(name, store, coordinator, self.fetcher, self.catch_up)
+        self._catch_up_lock = asyncio.Lock()
+        self._discard_count = 0
+        self._repaired_version = 0
+        self._full_repair_due_at = 0.0
+        self._repaired_corrupt_count = 0
+
+    @property
+    def part_type(self) -> PartType:
+        return self._catalog.part_types[self.name]
+
+    def list_group(self) -> list[Member]:
+        return self._catalog.list_group(self.part_type.group)
+
+    @property
+    def is_in_group(self) -> bool:
+        return self._peers.member.group == self.part_type.group
+
+    async def read_manifest(self, digest: str) -> Manifest:
+        return await self.fetcher.read_locally(self.store.read_manifest, digest)
+
+    # Replication
+
+    async def store_blobs(self, request: StoreRequest) -> None:
+        """Return once the blobs are durable here and this node's copy counts toward a majority."""
+        await self.collector.protect_blobs(request.digests, request.head_version)
+        await self.fetcher.fetch_blobs(request.digests, request.source_id)
+        # A blob that was already present may come from a writer that has not yet synced.
+        await asyncio.to_thread(sync_directory, self.store.blobs.directory)
+        await asyncio.to_thread(self.copies.write_entries, request.entries)
+        if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
+            raise UnavailableError("the node is still catching up")
+
+    async def replicate_blobs(
+        self, digests: Sequence[str], head_version: int, *, wait_for_all: bool
+    ) -> list[str]:
+        """Send local blobs to the whole storage group; return once a majority has them.
+
+        Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
+        revisions that these keys had before this call, because a node that loses its disk
+        meanwhile refetches only what is already in the ledger.
+        """
+        own_id = self._peers.member.node_id
+        request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
+        return await self._store_on_majority(request, wait_for_all=wait_for_all)
+
+    async def replicate_entries(self, entries: Sequence[Entry]) -> None:
+        """Return once a majority has copies of `entries`, which must be committed to the tail."""
+        request = StoreRequest(
+            digests=[entry.blob for entry in entries if isinstance(entry, Contribution)],
+            source_id=self._peers.member.node_id,
+            head_version=self.version,
+            entries=list(entries),
+        )
+        await self._store_on_majority(request, wait_for_all=False)
+
+    async def _store_on_majority(self, request: StoreRequest, *, wait_for_all: bool) -> list[str]:
+        own_id, group = self._peers.member.node_id, self.list_group()
+        majority_count, reset_keys = len(group) // 2 + 1, []
+
+        async def store_on_member(member: Member) -> None:
+            if member.node_id == own_id:
+                await self.store_blobs(request)
+            else:
+                path = f"/internal/part-types/{self.name}/blobs"
+                await self._peers.call_peer(member, "POST", path, message=request)
+            reset_keys.append(keys.DISK_RESETS + member.node_id)
+
+        await call_until_enough(
+            self._peers,
+            "replication",
+            group,
+            store_on_member,
+            lambda succeeded: len(succeeded) >= majority_count,
+            group if wait_for_all else (),
+        )
+        return reset_keys[:majority_count]
+
+    # The chain of committed versions
+
+    async def _discard_versions(self, kept_version: int) -> None:
+        """Empty the history index, whose versions above `kept_version` the cluster has lost.
+
+        Their entries stay as copies. The caller holds `_catch_up_lock`.
+        """
+        logger.warning("version=%d of part_type=%s was lost", self.version, self.name)
+        if self._peers.member.group is not None:
+            await asyncio.to_thread(self.copies.write_versions, self.store, kept_version)
+        self.store.history.discard_versions()
+        self.version = self._repaired_version = 0
+        self._discard_count += 1
+        self._full_repair_due_at = 0.0
+
+    async def _extend_history(self, head_digest: str) -> None:
+        """Make the history index the chain that ends at `head_digest`."""
+        history, missing, shared_version = self.store.history, [], 0
+        digest: str | None = head_digest
+        while digest is not None:
+            manifest = await self.read_manifest(digest)
+            if not shared_version and history.get_manifest_digest(manifest.version) == digest:
+                shared_version = manifest.version
+                if shared_version == self.version:
+                    break
+            missing.append(manifest)
+            digest = manifest.previous_digest
+        await self.fetcher.fetch_blobs([manifest.ledger for manifest in missing])
+        if shared_version < self.version:
+            await self._discard_versions(shared_version)
+        for manifest in reversed(missing):
+            await self.fetcher.read_locally(self.store.append_version, manifest)
+            self.version = manifest.version
+            self.version_changed.notify()
+
+    def _ends_in_gap(self, head: Head | None) -> bool:
+        """Return whether the index ends at a number that a disaster recovery has skipped."""
+        if head is not None:
+            return head.version < self.version < head.next_version
+        return self.name not in self._catalog.heads and 0 < self.version < self._catalog.position[0]
+
+    async def catch_up(self, head: Head | None) -> None:
+        """Extend the history index to `head`, or beyond."""
+
+        def is_due() -> bool:
+            return self._ends_in_gap(head) or (head is not None and head.version > self.version)
+
+        if is_due():
+            async with self._catch_up_lock:
+                if is_due():
+                    await (self._extend_history(head.digest) if head else self._discard_versions(0))
+
+    async def reset_history(self, head: Head | None) -> None:
+        """Make the history index end at exactly `head`, which a recovery has chosen."""
+        async with self._catch_up_lock:
+            if head is not None:
+                await self._extend_history(head.digest)
+            elif self.version:
+                await self._discard_versions(0)
+
+    async def _read_tail(self) -> Tail:
+        """Return the tail from the store, once the history index has the head of that instant."""
+        indexed_version = self.version
+        reads = [keys.HEADS + self.name, keys.format_entry_prefix(self.name)]
+        result = await self._coordinator.store.transact(reads=reads)
+        head = decode_head(result.records, self.name)
+        await self.catch_up(head)
+        # A majority of old disks can reuse version numbers while this node is unreachable.
+        if head is not None and head == self._catalog.heads.get(self.name):
+            async with self._catch_up_lock:
+                digest = self.store.history.get_manifest_digest(head.version)
+                if digest != head.digest or head.version < indexed_version == self.version:
+                    await self._extend_history(head.digest)
+        return Tail.decode(result.records, self.name)
+
+    async def read_head(self) -> Head | None:
+        """Return the head from a quorum, and catch up to it."""
+        result = await self._coordinator.transact(reads=[keys.HEADS + self.name])
+        head = decode_head(result.records, self.name)
+        await self.catch_up(head)
+        return head
+
+    async def find_manifest(self, version: int | None) -> Manifest:
+        """Return a committed manifest. Only the head, or an absent version, needs a quorum."""
+        if version is not None and version > self.version:
+            await self.catch_up(self._catalog.heads.get(self.name))
+        if version is None or version > self.version:
+            head = await self.read_head()
+            if head is None:
+                raise NotFoundError(f"part_type={self.name!r} has an empty bank: no version yet")
+            version = version or head.version
+        digest = await asyncio.to_thread(self.store.history.get_manifest_digest, version)
+        if digest is None:
+            raise NotFoundError(f"part_type={self.name!r} has no version={version}")
+        return await self.read_manifest(digest)
+
+    # Repair and collection
+
+    async def _list_retained_blobs(self) -> set[str]:
+        history, pinned = self.store.history, self.part_type.settings.pinned_versions
+        digests: Iterable[str | None] = await asyncio.to_thread(
+            lambda: [
+                *history.list_manifest_digests(RETAINED_VERSION_COUNT),
+                *map(history.get_manifest_digest, pinned),
+            ]
+        )
+        manifests = [await self.read_manifest(digest) for digest in digests if digest]
+        return {digest for manifest in manifests for digest in manifest.list_recomputable_blobs()}
+
+    async def _list_held_blobs(self) -> list[str]:
+        result = await self._coordinator.store.transact(reads=[keys.format_held_prefix(self.name)])
+        return list_held_blobs(result.records, self.name)
+
+    async def reconcile_copies(self) -> Tail:
+        """Update `orphans`, delete published copies, and copy and return the tail."""
+        while True:
+            # Each copy that exists before the tail is read had been committed by then.
+            discard_count = self._discard_count
+            entries = await asyncio.to_thread(self.copies.list_entries)
+            tail = await self._read_tail()
+            async with self._catch_up_lock:
+                if discard_count == self._discard_count:
+                    await self._update_orphans(entries, tail)
+                    await self._delete_published_copies(entries)
+                    break
+        await asyncio.to_thread(self.copies.write_entries, tail.list_entries())
+        await asyncio.to_thread(self.copies.mark_initialized)
+        return tail
+
+    async def _update_orphans(self, entries: Sequence[Entry], tail: Tail) -> None:
+        table = self.store.history.get_table()
+        orphans = await asyncio.to_thread(
+            exclude_published, exclude_pending(entries, tail), table, self.version
+        )
+        if orphans and orphans != self.orphans:
+            logger.warning(
+                "this node keeps %d acknowledged entries of part_type=%s that the cluster lacks",
+                *(len(orphans), self.name),
+                extra={"fields": {"contribution_ids": list(map(get_contribution_id, orphans))}},
+            )
+        self.orphans = orphans
+
+    async def _delete_published_copies(self, entries: Sequence[Entry]) -> None:
+        """A recovery finds published entries through the catalog, and a returning node through its
+        history index, so both are made durable first."""
+        history, head = self.store.history, self._catalog.heads.get(self.name)
+        unpublished = await asyncio.to_thread(
+            exclude_published, entries, history.get_table(), head.version if head else 0
+        )
+        if published := list(set(entries).difference(unpublished)):
+            await self._catalog.save_catalog()
+            with contextlib.suppress(OSError):  # A full disk has no log; the copies then stay.
+                await asyncio.to_thread(sync_file, history.path)
+                await asyncio.to_thread(self.copies.delete_entries, published)
+
+    async def repair_blobs(self, *, is_complete: bool) -> None:
+        """Fetch what this node lacks: of all versions, or only of those since the last repair."""
+        started_at, corrupt_count = time.monotonic(), self.store.blobs.corrupt_count
+        tail = await self.reconcile_copies()
+        version, after_version = self.version, 0 if is_complete else self._repaired_version
+        permanent = await asyncio.to_thread(self.store.history.list_permanent_blobs, after_version)
+        await self.fetcher.fetch_blobs([*tail.list_blobs(), *permanent])
+        # A held upload is deleted when it is reviewed, and its station can send it again.
+        with contextlib.suppress(MissingBlobError):
+            await self.fetcher.fetch_blobs(await self._list_held_blobs())
+        # Recomputable blobs may have left retention on the other nodes; nothing waits for them.
+        with contextlib.suppress(MissingBlobError):
+            await self.fetcher.fetch_blobs(await self._list_retained_blobs())
+        self._repaired_version = version
+        if is_complete:
+            delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
+            self._repaired_corrupt_count = corrupt_count
+            copy_count = len(self._catalog.part_types) * len(self.list_group())
+            self._full_repair_due_at = started_at + max(
+                _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds, copy_count / _FULL_REPAIRS_PER_SECOND
+            )
+
+    async def collect_garbage(self) -> None:
+        digests = await asyncio.to_thread(self.store.blobs.list_digests)
+        if self.compaction.is_being_written:
+            return
+        head = await self.read_head()
+        async with self._catch_up_lock:
+            version = self.version
+            referenced = set(await asyncio.to_thread(self.store.history.list_permanent_blobs))
+            referenced.update(await self._list_retained_blobs())
+            entries = await asyncio.to_thread(self.copies.list_entries)
+        referenced.update(entry.blob for entry in entries if isinstance(entry, Contribution))
+        # Read after `version`, so it includes every hold that was conditional on an earlier head.
+        referenced.update(await self._list_held_blobs())
+        if head is not None:
+            manifest = await self.read_manifest(head.digest)
+            referenced.update(self.compaction.list_reserved_blobs(manifest))
+        await self.collector.delete_unreferenced(
+            set(digests) - referenced, head.version if head else 0, version
+        )
+
+    async def maintain_archive(self) -> None:
+        head = self._catalog.heads.get(self.name)
+        await self.catch_up(head)
+        has_lost_blobs = self.store.blobs.corrupt_count > self._repaired_corrupt_count
+        is_due = has_lost_blobs or time.monotonic() >= self._full_repair_due_at
+        if is_due or self._repaired_version < self.version:
+            # Collection comes first: it may free the space that the repair needs.
+            if is_due or self.collector.is_due:
+                await self.collect_garbage()
+            await self.repair_blobs(is_complete=is_due)

@@ -1,0 +1,143 @@
+"""A node's copies of ledger entries, which outlive the loss of the metadata store.
+
+A copy is written after its entry is committed to the tail, and a majority of the storage group
+has it before the acknowledgement. An upload that lost its sequence to another, or that is held for
+review, therefore has no copy. A copy is deleted once the node durably knows a version that lists
+its entry. An *orphan* is a copy whose entry is in neither the history nor the tail.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from refbank.banks.contributions import ContributionTable
+from refbank.banks.history import compute_id_key
+from refbank.banks.store import PartTypeStore, read_ledger_chunk
+from refbank.formats import decode_record
+from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.limits import validate_name
+from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
+from refbank.storage.blobs import MissingBlobError
+from refbank.system.files import (
+    create_directory,
+    read_checked_file,
+    sync_directory,
+    write_checked_file,
+    write_file_atomically,
+)
+
+ENTRY_COPY_FORMAT_VERSION = 1
+ENTRY_COPIES_PATH = "/internal/entry-copies"
+PART_TYPES_DIRECTORY_NAME = "part-types"
+
+EntriesByPartType = dict[str, list[Entry]]
+
+logger = logging.getLogger(__name__)
+
+
+class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int
+    entry: Contribution | Retraction
+
+
+class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
+    entries: EntriesByPartType = {}
+    initialized_names: set[str] = set()  # see EntryCopies.mark_initialized
+
+
+def get_entry_key(entry: Entry) -> tuple[bool, str]:
+    """Return whether `entry` is a retraction, and its contribution's ID."""
+    return isinstance(entry, Retraction), get_contribution_id(entry)
+
+
+def exclude_published(
+    entries: Sequence[Entry], table: ContributionTable, max_version: int
+) -> list[Entry]:
+    """Return the `entries` that no version of `table` up to `max_version` lists."""
+    id_keys = np.array([compute_id_key(get_contribution_id(e)) for e in entries], "S16")
+    retracted_versions = table["retracted_version"]
+    is_published = np.isin(id_keys, table["id_key"][table["version"] <= max_version])
+    is_retracted = np.isin(
+        id_keys, table["id_key"][(retracted_versions > 0) & (retracted_versions <= max_version)]
+    )
+    return [
+        entry
+        for index, entry in enumerate(entries)
+        if not (is_retracted if isinstance(entry, Retraction) else is_published)[index]
+    ]
+
+
+def exclude_pending(entries: Iterable[Entry], tail: Tail) -> list[Entry]:
+    pending_keys = set(map(get_entry_key, tail.list_entries()))
+    return [entry for entry in entries if get_entry_key(entry) not in pending_keys]
+
+
+class EntryCopies:
+    """The directory `entries/` of one part type. Every method blocks."""
+
+    def __init__(self, part_type_directory: Path) -> None:
+        self.directory = part_type_directory / "entries"
+        self.marker_path = self.directory / "initialized"
+
+    def mark_initialized(self) -> None:
+        """Record that this disk has copied a whole tail, so that it lacks no entry it confirmed."""
+        if not self.marker_path.exists():
+            create_directory(self.directory)
+            write_file_atomically(self.marker_path, b"")
+
+    def _get_path(self, entry: Entry) -> Path:
+        is_retraction, contribution_id = get_entry_key(entry)
+        name = validate_name(contribution_id, "contribution_id")
+        return self.directory / f"{name}.{'retraction' if is_retraction else 'contribution'}"
+
+    def write_entries(self, entries: Sequence[Entry]) -> None:
+        """Return once a copy of each entry is durable."""
+        if not entries:
+            return
+        create_directory(self.directory)
+        for entry in entries:
+            copy = _EntryCopy(format_version=ENTRY_COPY_FORMAT_VERSION, entry=entry)
+            path, content = self._get_path(entry), msgspec.json.encode(copy)
+            if read_checked_file(path) != content:
+                write_checked_file(path, content)
+        sync_directory(self.directory)  # An equal file may come from a writer that has not synced.
+
+    def write_versions(self, store: PartTypeStore, after_version: int) -> None:
+        """Copy the entries of the versions of `store` above `after_version`."""
+        for item in store.history.list_versions(after_version):
+            try:
+                chunk = read_ledger_chunk(store.blobs, item.ledger)
+            except MissingBlobError as error:
+                logger.warning("cannot keep the entries of version=%d: %s", item.version, error)
+                continue
+            self.write_entries([*(e.contribution for e in chunk.entries), *chunk.retractions])
+
+    def list_entries(self) -> list[Entry]:
+        """Return the entries of all intact copies."""
+        paths = [*self.directory.glob("*.contribution"), *self.directory.glob("*.retraction")]
+        return [
+            decode_record(content, _EntryCopy, ENTRY_COPY_FORMAT_VERSION, str(path)).entry
+            for path in sorted(paths)
+            if (content := read_checked_file(path)) is not None
+        ]
+
+    def delete_entries(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            self._get_path(entry).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            sync_directory(self.directory)
+
+
+def read_all_copies(data_directory: Path) -> NodeCopies:
+    paths = (data_directory / PART_TYPES_DIRECTORY_NAME).glob("*/entries")
+    by_name = {path.parent.name: EntryCopies(path.parent) for path in paths}
+    return NodeCopies(
+        entries={name: copies.list_entries() for name, copies in by_name.items()},
+        initialized_names={name for name, copies in by_name.items() if copies.marker_path.exists()},
+    )

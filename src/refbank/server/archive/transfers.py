@@ -1,0 +1,150 @@
+"""Fetches the blobs of one part type from other nodes."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import closing, suppress
+from typing import TypeVar, TypeVarTuple
+
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.messages import Member
+from refbank.protocol.transport import Transport
+from refbank.replication.downloads import (
+    Download,
+    RemoteBlob,
+    compute_max_blob_bytes,
+    retry_while_pending,
+)
+from refbank.replication.reconstruction import Reconstructor
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.peers import rank_members
+from refbank.server.concurrency import Signal, SingleFlight
+from refbank.server.distribution.sources import list_plant_nodes
+from refbank.storage.blobs import BlobStore, MissingBlobError, run_with_blobs
+from refbank.system.cores import count_available_cores
+
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
+
+_CONCURRENT_TRANSFER_COUNT = 8
+_TRANSFER_TIMEOUT_SECONDS = 3600.0
+_WRITE_BYTES = 2**20
+
+
+class BlobFetcher:
+    def __init__(
+        self, part_type: str, blobs: BlobStore, coordinator: Coordinator, transport: Transport
+    ) -> None:
+        self._part_type, self._blobs, self._transport = part_type, blobs, transport
+        self._catalog, self._peers = coordinator.catalog, coordinator.peers
+        self._transfers = SingleFlight()
+        self.local_sources: list[BlobStore] = []  # of stopped nodes on this machine; asked first
+        # Outside the storage group's sites, transfers resume and can be read while they arrive.
+        self.downloads: dict[str, Download] = {}
+        self.progress = Signal()
+        thread_count = max(count_available_cores() // 2, 1)
+        self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
+
+    def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
+        """Return the one task that fetches `digest`. `progress` is notified when it has ended."""
+        key = f"fetch of {digest}"
+        if key not in self._transfers.tasks:
+            fetch = functools.partial(self._fetch_blob, digest, source_id)
+            self._transfers.start_task(key, fetch).add_done_callback(
+                lambda _: self.progress.notify()
+            )
+        return self._transfers.tasks[key]
+
+    async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
+        """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
+        missing = await asyncio.to_thread(lambda: [d for d in digests if d not in self._blobs])
+        remaining, errors = iter(missing), []
+
+        async def fetch_remaining() -> None:
+            for digest in remaining:
+                try:
+                    await asyncio.shield(self.start_fetch(digest, source_id))
+                except MissingBlobError as error:
+                    errors.append(error)
+
+        worker_count = min(len(missing), _CONCURRENT_TRANSFER_COUNT)
+        await asyncio.gather(*(fetch_remaining() for _ in range(worker_count)))
+        if errors:
+            raise errors[0]
+
+    async def run_with_blobs(
+        self, operation: Callable[[], Awaitable[T]], source_id: str | None = None
+    ) -> T:
+        fetch_blobs = functools.partial(self.fetch_blobs, source_id=source_id)
+        return await run_with_blobs(operation, fetch_blobs)
+
+    async def read_locally(self, function: Callable[[*Ts], T], *arguments: *Ts) -> T:
+        """Like `run_with_blobs`, for a blocking function, which runs in a thread."""
+        return await self.run_with_blobs(lambda: asyncio.to_thread(function, *arguments))
+
+    def _list_sources(self, digest: str, source_id: str | None) -> list[tuple[Member, bool]]:
+        """Return the nodes to ask, each with whether it should fetch the blob on our behalf."""
+        own, part_type = self._peers.member, self._catalog.part_types.get(self._part_type)
+        group = self._catalog.list_group(part_type.group if part_type else None)
+        named = [m for m in self._catalog.list_members() if m.node_id == source_id]
+        holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
+        writable = self._peers.list_writable(holders)
+        holders.sort(key=lambda m: (self._peers.get_state(m) is None, m not in writable))
+        sources = [(member, False) for member in holders if member.node_id != own.node_id]
+        # In a plant, one node fetches each blob over the WAN link and passes it on.
+        relay = next(iter(self._peers.list_writable(self._list_plant_nodes())), own)
+        return sources if relay.node_id == own.node_id else [(relay, True), *sources]
+
+    def _list_plant_nodes(self) -> list[Member]:
+        part_type, site = self._catalog.part_types.get(self._part_type), self._peers.member.site
+        return list_plant_nodes(self._catalog.list_members(), part_type, site) if part_type else []
+
+    async def _fetch_blob(self, digest: str, source_id: str | None) -> None:
+        for source in self.local_sources:
+            with suppress(MissingBlobError):
+                await asyncio.to_thread(self._blobs.write, source.read_chunks(digest))
+                return None
+        download = self._download
+        if self._list_plant_nodes():
+            self.downloads[digest] = Download(self._blobs, digest, self.progress.notify)
+            download = self._resume_download
+        try:
+            for member, is_relay in self._list_sources(digest, source_id):
+                if digest in self._blobs:
+                    return None
+                with suppress(UnavailableError, NotFoundError):
+                    return await self._peers.watch_call(member, download(member, digest, is_relay))
+        finally:
+            self.downloads.pop(digest, None)
+        raise MissingBlobError(digest)
+
+    async def _resume_download(self, member: Member, digest: str, is_relay: bool) -> None:
+        path = f"/internal/part-types/{self._part_type}/blobs/{digest}?relay={int(is_relay)}"
+        max_bytes = compute_max_blob_bytes(self._catalog.part_types[self._part_type])
+        remote = RemoteBlob(self._transport, member.url, path, max_bytes)
+        download = self.downloads[digest]
+        if is_relay:
+            await retry_while_pending(lambda: download.fetch_blob(remote))
+        else:
+            await self._reconstructor.fetch_blob(download, remote)
+
+    async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
+        async with self._transport.open_response(
+            member.url,
+            "GET",
+            f"/internal/part-types/{self._part_type}/blobs/{digest}",
+            query={"relay": int(is_relay)},
+            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+            idle_timeout_seconds=None if is_relay else 60.0,
+        ) as response:
+            with closing(await asyncio.to_thread(self._blobs.create_writer)) as writer:
+                buffer = bytearray()
+                async for chunk in response.content.iter_any():
+                    buffer += chunk
+                    if len(buffer) >= _WRITE_BYTES:
+                        await asyncio.to_thread(writer.write, memoryview(buffer))
+                        buffer = bytearray()
+                await asyncio.to_thread(writer.write, memoryview(buffer))
+                await asyncio.to_thread(writer.commit, digest)

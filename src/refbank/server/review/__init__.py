@@ -1,0 +1,1 @@
+"""Screens uploads, and holds suspicious ones for an administrator."""

@@ -1,0 +1,107 @@
+"""Stores a suspicious upload on a majority, and frees it after its review."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from refbank.banks.disk_space import measure_spare_bytes
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.reviews import HeldContribution
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.ingest_decision import Upload, check_quota
+from refbank.server.review import held_uploads
+from refbank.server.review.held_uploads import HeldEntry
+from refbank.storage.metadata import TransactionResult
+from refbank.vectors import Vectors
+
+_DELETE_TIMEOUT_SECONDS = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+class HeldUploadWriter:
+    def __init__(
+        self,
+        archive: Archive,
+        coordinator: Coordinator,
+        replicate_blob: Callable[[TransactionResult, str], Awaitable[list[str]]],
+    ) -> None:
+        """`replicate_blob` returns the DISK_RESETS keys of the majority that stored the blob."""
+        self._archive, self._coordinator, self._name = archive, coordinator, archive.name
+        self._replicate_blob = replicate_blob
+
+    async def hold_upload(
+        self,
+        seen: TransactionResult,
+        checked_keys: Sequence[str],
+        upload: Upload,
+        vectors: Vectors,
+        reason: str,
+    ) -> None:
+        """Store the upload if the head and `checked_keys` are still as in `seen`.
+
+        Raises ReviewQuotaError.
+        """
+        review = HeldContribution(
+            contribution_id=upload.contribution_id,
+            part_type=self._name,
+            station_id=upload.station_id,
+            sequence=upload.sequence,
+            digest=upload.digest,
+            row_count=upload.row_count,
+            residual_radius=upload.residual_radius,
+            held_at=time.time(),
+            reason=reason,
+        )
+        # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
+        quota_key = keys.format_quota_key(self._name, upload.station_id)
+        usage = await self._coordinator.transact(
+            reads=[quota_key, keys.format_held_prefix(self._name)]
+        )
+        held = [e.review for e in held_uploads.decode_held_entries(usage.records, self._name)]
+        if any(item.contribution_id == review.contribution_id for item in held):
+            return
+        blobs = self._archive.store.blobs
+        spare_bytes = await asyncio.to_thread(measure_spare_bytes, blobs.directory)
+        check_quota(review, held, self._archive.part_type.dimension, spare_bytes)
+        blob = await asyncio.to_thread(
+            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors
+        )
+        reset_keys = await self._replicate_blob(seen, blob)
+        checked_keys = [keys.HEADS + self._name, *checked_keys, *reset_keys]
+        held_key, reservation_key = held_uploads.list_held_keys(review)
+        result = await self._coordinator.transact(
+            conditions={key: seen.get_revision(key) for key in checked_keys}
+            | {quota_key: usage.get_revision(quota_key)},
+            puts={
+                held_key: msgspec.json.encode(HeldEntry(review=review, blob=blob)),
+                reservation_key: upload.contribution_id.encode(),
+                quota_key: b"1",
+            },
+        )
+        if result.succeeded:
+            trigger_failpoint("ingest-after-hold")
+            logger.warning("held a contribution for review", extra={"fields": review})
+
+    async def delete_held_blob(self, entry: HeldEntry) -> None:
+        """Free the blob of an upload that is no longer held, on the nodes that are reachable.
+
+        On the others, garbage collection deletes it after the next version.
+        """
+        peers = self._coordinator.peers
+        path = f"/internal/part-types/{self._name}/held-blobs/{entry.blob}"
+        await asyncio.gather(
+            *(
+                peers.call_peer(member, "DELETE", path, timeout_seconds=_DELETE_TIMEOUT_SECONDS)
+                for member in self._archive.list_group()
+                if peers.get_state(member)
+            ),
+            return_exceptions=True,
+        )

@@ -1,0 +1,162 @@
+"""An administrator's decisions on the held uploads of one part type."""
+
+from __future__ import annotations
+
+import logging
+
+import msgspec
+
+from refbank.errors import ConflictError, ContributionRejectedError, NotFoundError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.reviews import HeldContribution, Rejection
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.ingest import Ingest
+from refbank.server.ledger.ingest_decision import Upload, create_review_error
+from refbank.server.ledger.tail import Tail
+from refbank.server.review import held_uploads
+from refbank.server.review.held_uploads import HeldEntry
+from refbank.storage.blobs import MissingBlobError
+from refbank.storage.metadata import TransactionResult
+
+logger = logging.getLogger(__name__)
+
+
+class Reviews:
+    def __init__(self, archive: Archive, coordinator: Coordinator, ingest: Ingest) -> None:
+        self._archive, self._coordinator, self._ingest = archive, coordinator, ingest
+        self._name = archive.name
+
+    async def list_held_contributions(self) -> list[HeldContribution]:
+        """Also end the review of each upload that the ledger has.
+
+        A recovery from an old store, or a node without screening, leaves such a record.
+        """
+        prefixes = [keys.format_held_prefix(self._name), keys.format_entry_prefix(self._name)]
+        seen, history = await self._ingest.read_ledger(prefixes), self._archive.store.history
+        entries = held_uploads.decode_held_entries(seen.records, self._name)
+        acknowledged_ids = await self._archive.fetcher.read_locally(
+            lambda: {
+                identifier
+                for identifier in (entry.review.contribution_id for entry in entries)
+                if keys.format_contribution_key(self._name, identifier) in seen.records
+                or history.get_contribution(identifier) is not None
+            }
+        )
+        for entry in entries:
+            if entry.review.contribution_id in acknowledged_ids:
+                await self._forget_upload(seen, entry)
+        return [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
+
+    async def list_pending_contributions(self) -> list[ContributionRecord]:
+        result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
+        tail = Tail.decode(result.records, self._name)
+        retractions = {item.contribution_id: item for item in tail.retractions}
+        return [
+            ContributionRecord(
+                receipt=entry.receipt,
+                residual_radius=entry.residual_radius,
+                retraction=retractions.get(entry.receipt.contribution_id),
+            )
+            for entry in tail.contributions
+        ]
+
+    async def _forget_upload(self, seen: TransactionResult, held: HeldEntry) -> bool:
+        """Make the upload unknown again, if it is still held as in `seen`."""
+        held_keys = held_uploads.list_held_keys(held.review)
+        result = await self._coordinator.transact(
+            conditions={held_keys[0]: seen.get_revision(held_keys[0])}, deletes=held_keys
+        )
+        if result.succeeded:
+            await self._ingest.held_writer.delete_held_blob(held)
+        return result.succeeded
+
+    async def _read_decision(
+        self, contribution_id: str
+    ) -> tuple[Receipt | HeldEntry, TransactionResult]:
+        record, held, seen = await self._ingest.read_state(contribution_id)
+        if record is None:
+            assert held is not None
+            return held, seen
+        if held is not None and held.review.rejection is None:
+            await self._forget_upload(seen, held)
+        return record.receipt, seen
+
+    async def approve_contribution(self, contribution_id: str, approved_by: str) -> Receipt:
+        """Acknowledge a held upload like any other, or return its receipt if it has one."""
+        archive = self._archive
+        while True:
+            state, seen = await self._read_decision(contribution_id)
+            if isinstance(state, Receipt):
+                entry_key = keys.format_contribution_key(self._name, contribution_id)
+                await self._ingest.replicate_tail_entry(seen, entry_key)
+                return state
+            review = state.review
+            if review.rejection is not None:
+                raise ConflictError(str(create_review_error(review)))
+            upload = Upload(
+                part_type=self._name,
+                station_id=review.station_id,
+                sequence=review.sequence,
+                digest=review.digest,
+                row_count=review.row_count,
+                residual_radius=review.residual_radius,
+                is_exempt=True,
+            )
+            try:
+                vectors = await archive.fetcher.read_locally(
+                    held_uploads.read_held_blob, archive.store.blobs, state.blob
+                )
+                receipt = await self._ingest.ingest_upload(upload, vectors)
+            except ContributionRejectedError:
+                continue
+            except MissingBlobError as error:
+                group = archive.list_group()
+                if error.digest != state.blob:
+                    raise
+                if self._coordinator.peers.list_admitted(group) != group:
+                    raise
+                if await self._forget_upload(seen, state):
+                    raise NotFoundError(
+                        f"no node has the vectors of contribution_id={contribution_id} any more; "
+                        f"station_id={review.station_id!r} must send them again"
+                    ) from error
+            except ConflictError as error:  # A recovery has given its sequence to another entry.
+                if await self._forget_upload(seen, state):
+                    raise ConflictError(f"{error}; the station must send it again") from error
+            else:
+                fields = {"contribution_id": contribution_id, "approved_by": approved_by}
+                logger.info("approved a contribution", extra={"fields": fields})
+                return receipt
+
+    async def reject_contribution(
+        self, contribution_id: str, rejection: Rejection
+    ) -> HeldContribution:
+        """Record `rejection` and free the vectors. An earlier rejection stands."""
+        held_key, rejected_key = held_uploads.list_review_keys(self._name, contribution_id)
+        entry_key = keys.format_contribution_key(self._name, contribution_id)
+        while True:
+            state, seen = await self._read_decision(contribution_id)
+            if isinstance(state, Receipt):
+                raise ConflictError(
+                    f"contribution_id={contribution_id} of part_type={self._name!r} is "
+                    "acknowledged, so it cannot be rejected; retract it instead"
+                )
+            if state.review.rejection is None:
+                review = msgspec.structs.replace(state.review, rejection=rejection)
+                state = msgspec.structs.replace(state, review=review)
+                trigger_failpoint("review-before-rejection")
+                checked_keys = (held_key, entry_key, keys.HEADS + self._name)
+                result = await self._coordinator.transact(
+                    conditions={key: seen.get_revision(key) for key in checked_keys},
+                    puts={rejected_key: msgspec.json.encode(state)},
+                    deletes=[held_key],
+                )
+                if not result.succeeded:
+                    continue
+                trigger_failpoint("review-after-rejection")
+                logger.info("rejected a contribution", extra={"fields": review})
+            await self._ingest.held_writer.delete_held_blob(state)
+            return state.review

@@ -1,0 +1,137 @@
+"""Decides whether an upload is held for review. No I/O.
+
+A faulty upload displaces one bank row for each of its rows that is far from the bank and from the
+others. So an upload costs one for each *mode*, a group of outliers that are close to each other,
+and each station has a limit on the sum of its costs. journal/screening-rule.md has the error rates
+of these constants, and of the alternative rules.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from refbank.banks.contributions import ContributionTable
+from refbank.server.review.outliers import Reference, select_evenly
+from refbank.vectors import VectorIds, Vectors
+
+_PROBE_COUNT = 512  # rows of an upload that are measured
+_REFERENCE_ROW_COUNT = 8192
+_OWN_ROW_COUNT = 2048
+_PRELIMINARY_ROW_COUNT = 100_000  # Fewer accepted rows may come from too few images.
+_VOTE_COUNT = 15  # stations beyond it share a vote
+_RECENT_ROW_COUNT = 400_000  # at most; half of the reference is recent, so that it follows drift
+_MARGIN = 0.5  # by which the limits of an outlier rise while there is one vote
+_TOLERATED_SHARE = 0.01  # of an upload's rows may be modes; fewer reduce the station's sum
+_OUTLIER_ROW_COST = 0.25  # if most of the upload is outliers, even in one mode
+_LIMIT_SHARE, _MIN_LIMIT, _MAX_LIMIT = 0.005, 32, 256  # of the bank's rows
+
+
+class ScreeningState(msgspec.Struct, frozen=True, kw_only=True):
+    """What one station's uploads to one part type have cost since its last approval."""
+
+    cost: float = 0.0
+    digest: str = ""  # of the last upload in `cost`, so that a resend is not counted again
+    is_approved: bool = False  # An administrator vouches for uploads like its accepted ones.
+
+
+@dataclass(frozen=True)
+class Assessment:
+    cost: float  # negative for an ordinary upload; infinite for a blank one
+    finding: str
+
+
+@dataclass(frozen=True)
+class AcceptedRows:
+    """The rows of a part type that are acknowledged and not retracted."""
+
+    table: ContributionTable
+    read_vectors: Callable[[VectorIds], Vectors]
+    capacity: int
+
+    @property
+    def cost_limit(self) -> float:
+        row_count = min(self.capacity, int(self.table["row_count"].sum()))
+        return min(max(_LIMIT_SHARE * row_count, _MIN_LIMIT), _MAX_LIMIT)
+
+    def _sample_rows(
+        self, table: ContributionTable, windows: list[int], count: int
+    ) -> tuple[Vectors, VectorIds]:
+        """Return up to `count` rows of each window of newest rows, and their station indices."""
+        ends, rng = np.cumsum(table["row_count"]), np.random.default_rng(0)
+        offsets = [rng.choice(size, min(size, count), False) for size in windows]
+        positions = int(table["row_count"].sum()) - 1 - np.unique(np.concatenate(offsets))[::-1]
+        owners = table[(indices := np.searchsorted(ends, positions, side="right"))]
+        vector_ids = owners["first_vector_id"] + owners["row_count"] - (ends[indices] - positions)
+        return self.read_vectors(vector_ids), owners["station_index"]
+
+    def fit_reference(self) -> Reference | None:
+        # A station cannot get a vote with the rows that its limit admits.
+        votes = self.table["station_index"] % _VOTE_COUNT
+        row_counts = np.bincount(votes, self.table["row_count"], _VOTE_COUNT)
+        has_vote = row_counts >= min(2 * self.cost_limit / _OUTLIER_ROW_COST, row_counts.max() / 2)
+        table = self.table[has_vote[votes]]
+        row_count = int(table["row_count"].sum())
+        recent_count = min(row_count, max(_REFERENCE_ROW_COUNT, row_count // 4), _RECENT_ROW_COUNT)
+        rows, stations = self._sample_rows(
+            table, [row_count, recent_count], _REFERENCE_ROW_COUNT // 2
+        )
+        samples = [rows[stations % _VOTE_COUNT == vote] for vote in range(_VOTE_COUNT)]
+        return Reference.fit(samples, is_preliminary=row_count < _PRELIMINARY_ROW_COUNT)
+
+    def sample_station(self, station_index: int) -> Vectors:
+        """Return a sample of the station's newest rows: too many for its limit to fill."""
+        table = self.table[self.table["station_index"] == station_index]
+        window = min(int(table["row_count"].sum()), 8 * _OWN_ROW_COUNT)
+        return self._sample_rows(table, [window], _OWN_ROW_COUNT)[0]
+
+
+def _assess_against(
+    reference: Reference, vectors: Vectors, neighbors: Vectors, margin: float
+) -> Assessment:
+    probes = select_evenly(vectors, _PROBE_COUNT)
+    outliers = reference.find_outliers(probes, neighbors, margin)
+    if (blank_share := outliers.is_blank.mean()) > 0.5:
+        return Assessment(
+            np.inf, f"{blank_share:.0%} of its rows are near zero, unlike the accepted rows"
+        )
+    # A mode with one probe stands for the rows that were not measured too.
+    mode_count = float(np.where(outliers.mode_sizes == 1, len(vectors) / len(probes), 1).sum())
+    cost, share = mode_count - _TOLERATED_SHARE * len(vectors), outliers.is_outlier.mean()
+    if share > 0.5:
+        cost = max(cost, float(_OUTLIER_ROW_COST * share * len(vectors)))
+    ratios = outliers.distance_ratios[outliers.is_outlier]
+    return Assessment(
+        cost,
+        f"{share:.0%} of its rows are unlike the accepted rows, at "
+        f"{np.median(ratios) if len(ratios) else 0:.1f} times the usual distance",
+    )
+
+
+def assess_upload(
+    reference: Reference, vectors: Vectors, own_rows: Vectors, influence: ScreeningState
+) -> Assessment:
+    """`own_rows` are accepted rows of the same station. More of them never raise the cost."""
+    # The fewer stations there are, the less they show of how stations differ.
+    margin = 1 + _MARGIN / reference.sample_count
+    assessments = [_assess_against(reference, vectors, own_rows, margin)]
+    if influence.is_approved and (own_reference := Reference.fit([own_rows], is_preliminary=False)):
+        assessments.append(_assess_against(own_reference, vectors, own_rows[:0], 1.0))
+    return min(assessments, key=lambda assessment: assessment.cost)
+
+
+def charge_upload(
+    influence: ScreeningState, assessment: Assessment, digest: str, cost_limit: float
+) -> ScreeningState | str:
+    """Return the station's new influence if the upload passes, or else the reason to hold it."""
+    if digest == influence.digest:
+        return influence
+    cost = max(influence.cost + assessment.cost, 0.0)
+    if assessment.cost > cost_limit:
+        return assessment.finding
+    if cost > cost_limit and assessment.cost > 0:
+        return f"{assessment.finding}, and so were too many rows of the station's earlier uploads"
+    return msgspec.structs.replace(influence, cost=cost, digest=digest if cost else "")

@@ -1,0 +1,1 @@
+"""Low-priority worker processes for merges and estimates."""

@@ -1,0 +1,134 @@
+"""A bounded pool of merge worker processes, which keeps merging off the scoring process's GIL."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import pickle
+import sys
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from refbank.errors import UnavailableError
+from refbank.server.concurrency import start_background_task
+from refbank.system.files import AtomicFile
+from refbank.system.memory import read_total_memory_bytes
+
+_IDLE_SECONDS = 90.0
+_MAX_STOPPED_SECONDS = 5
+_MAX_BLOCKED_SECONDS = 180  # without CPU time, as on a hung disk
+_MEMORY_BYTES_PER_WORKER = 6 * 2**30
+
+
+@dataclass
+class _Worker:
+    process: asyncio.subprocess.Process
+    part_type: str = ""  # whose bank it has cached
+    idle_since: float = 0.0
+
+    def _list_partial_files(self) -> list[Path]:
+        """Unlike `psutil.Process.open_files`, this does not touch a disk that may have stalled."""
+        paths = []
+        with contextlib.suppress(OSError):
+            for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    paths.append(link.readlink())
+        return [path for path in paths if path.suffix == AtomicFile.SUFFIX]
+
+    def kill(self) -> None:
+        """Also delete the blob that it is writing, which would stay until the node restarts."""
+        paths = self._list_partial_files() if self.process.returncode is None else []
+        with contextlib.suppress(ProcessLookupError):
+            self.process.kill()
+        for path in paths:
+            deletion = asyncio.to_thread(path.unlink, missing_ok=True)
+            start_background_task(deletion, "deleting a partial blob")
+
+    async def call_function(self, request: bytes) -> Any:
+        assert self.process.stdin is not None and self.process.stdout is not None
+        self.process.stdin.write(len(request).to_bytes(8, "little") + request)
+        size = int.from_bytes(await self.process.stdout.readexactly(8), "little")
+        return pickle.loads(await self.process.stdout.readexactly(size))
+
+    async def kill_when_stalled(self) -> None:
+        """A frozen worker must not keep its node's lease alive."""
+        idle_seconds, active_cpu_seconds = 0, 0.0
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(self.process.pid)
+            while idle_seconds < _MAX_BLOCKED_SECONDS:
+                await asyncio.sleep(1.0)
+                idle_seconds += 1
+                if (cpu_seconds := sum(process.cpu_times()[:2])) > active_cpu_seconds + 0.05:
+                    idle_seconds, active_cpu_seconds = 0, cpu_seconds
+                if (
+                    idle_seconds > _MAX_STOPPED_SECONDS
+                    and process.status() == psutil.STATUS_STOPPED
+                ):
+                    break
+        self.kill()
+
+
+class WorkerPool:
+    """One part type uses one worker at a time, so that its backlog cannot starve the others."""
+
+    def __init__(self) -> None:
+        worker_count = read_total_memory_bytes() // _MEMORY_BYTES_PER_WORKER
+        self._slots = asyncio.Semaphore(min(max(worker_count, 2), 4))
+        self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._idle: list[_Worker] = []
+
+    @property
+    def is_full(self) -> bool:
+        return self._slots.locked()
+
+    async def _take_worker(self, part_type: str) -> _Worker:
+        self._idle = [worker for worker in self._idle if worker.process.returncode is None]
+        if self._idle:
+            worker = max(self._idle, key=lambda worker: worker.part_type == part_type)
+            self._idle.remove(worker)
+            return worker
+        process = await asyncio.create_subprocess_exec(
+            sys.executable,
+            *("-m", "refbank.server.workers.main", str(os.getpid())),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            # Merges run their own threads; BLAS threads would only spin beside them.
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+        )
+        return _Worker(process)
+
+    async def run_function(
+        self, part_type: str, function_name: str, *arguments: Any, **options: Any
+    ) -> Any:
+        """Call "module:function" in a worker. Cancellation kills the worker."""
+        async with self._part_type_locks[part_type], self._slots:
+            worker = await self._take_worker(part_type)
+            watchdog = asyncio.create_task(worker.kill_when_stalled())
+            try:
+                result = await worker.call_function(
+                    pickle.dumps((function_name, arguments, options))
+                )
+            except BaseException as error:
+                worker.kill()
+                if isinstance(error, asyncio.IncompleteReadError):
+                    raise UnavailableError("the merge worker exited") from error
+                raise
+            finally:
+                watchdog.cancel()
+            worker.part_type, worker.idle_since = part_type, time.monotonic()
+            self._idle.append(worker)
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    async def stop_idle_workers(self, idle_seconds: float = _IDLE_SECONDS) -> None:
+        for worker in list(self._idle):
+            if time.monotonic() - worker.idle_since >= idle_seconds:
+                self._idle.remove(worker)
+                worker.kill()

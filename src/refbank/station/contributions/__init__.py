@@ -1,0 +1,1 @@
+"""Approved patches, their summaries and the outbox."""

@@ -1,0 +1,96 @@
+"""Keeps retracted and rejected rows, and other images of them, out of every later upload."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.errors import NotFoundError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import ContributionRecord
+from refbank.search import ExactIndex
+from refbank.station.contributions.outbox import Outbox
+from refbank.station.contributions.reference_set import PatchState, ReferenceSet
+from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
+from refbank.vectors import Distances, Vectors
+
+# A patch within this share of a row's novelty is nearer to that row than to any other bank row.
+# Unlike the filter threshold, this also works before the bank is full.
+# journal/station-retractions.md has the error rates of other shares.
+_COPY_RADIUS_SHARE = 0.5
+
+
+def measure_novelties(
+    bank: PartTypeClient, vectors: Vectors, record: ContributionRecord | None
+) -> Distances:
+    """Return each row's distance to the bank without that row, or 0 if the bank is empty."""
+    novelties, first_id = np.zeros(len(vectors)), record.first_vector_id if record else None
+    with contextlib.suppress(NotFoundError):
+        for start in range(0, len(vectors), REQUEST_PATCH_COUNT):
+            indices = np.arange(start, min(start + REQUEST_PATCH_COUNT, len(vectors)))
+            excluded_ids = None if first_id is None else first_id + indices
+            novelties[indices] = bank.score_patches(vectors[indices], None, excluded_ids).distances
+    return novelties
+
+
+class Neighborhood:
+    """The patches that resemble some retracted or rejected rows."""
+
+    def __init__(self, vectors: Vectors, novelties: Distances, cover_radius: float) -> None:
+        self._index, self._cover_radius = ExactIndex.build(vectors), cover_radius
+        self._copy_radii = _COPY_RADIUS_SHARE * np.where(np.isfinite(novelties), novelties, 0.0)
+
+    def find_members(
+        self, patches: Vectors, is_withheld: NDArray[np.bool_] | bool
+    ) -> NDArray[np.bool_]:
+        """Return a mask of the copies of the rows, and of the withheld patches that they cover.
+
+        Only copies count among the patches that were uploaded: the rows include normal ones,
+        which have neighbors in nearly every contribution.
+        """
+        distances, row_indices = self._index.search(patches)
+        is_member: NDArray[np.bool_] = distances <= self._copy_radii[row_indices]
+        return is_member | (is_withheld & (distances <= self._cover_radius))
+
+
+class Quarantine:
+    """Every step is idempotent. The caller records that it is complete."""
+
+    def __init__(self, reference_set: ReferenceSet, outbox: Outbox) -> None:
+        self._reference_set, self._outbox = reference_set, outbox
+
+    def read_stored_novelties(self, vectors: Vectors, batch_ids: Collection[int]) -> Distances:
+        """Return the distances to the bank that `vectors` had when they were sent, or 0."""
+        novelties, index = np.zeros(len(vectors)), ExactIndex.build(vectors)
+        for segment, indices, patches in self._reference_set.read_sent_patches(batch_ids):
+            distances, row_indices = index.search(patches)
+            stored = segment.coverage["distance"][indices]
+            is_known = (distances == 0) & np.isfinite(stored)
+            novelties[row_indices[is_known]] = stored[is_known]
+        return novelties
+
+    def quarantine_neighbors(self, neighborhood: Neighborhood) -> None:
+        """Another image of the same defect may be in any batch, or already in the outbox."""
+        for entry in self._outbox.list_entries():
+            if (vectors := self._outbox.read_all_vectors(entry)) is not None:
+                is_member = neighborhood.find_members(vectors, entry.is_unsent())
+                self._outbox.quarantine_rows(entry, is_member)
+        reference_set = self._reference_set
+        for segment in reference_set.read_segments(reference_set.list_array_ids()):
+            states = segment.coverage["state"]
+            indices = np.flatnonzero(states != PatchState.QUARANTINED)
+            patches = (
+                reference_set.read_patches(segment.array_id, indices) if len(indices) else None
+            )
+            if patches is not None:
+                is_member = neighborhood.find_members(
+                    patches, states[indices] == PatchState.WITHHELD
+                )
+                if is_member.any():
+                    reference_set.set_state(
+                        segment.array_id, indices[is_member], PatchState.QUARANTINED
+                    )
+        trigger_failpoint("station-during-quarantine")

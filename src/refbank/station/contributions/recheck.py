@@ -1,0 +1,153 @@
+"""Brings each withheld patch's covering row up to date with the head of the bank."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.identity import ClusterIdentity, classify_cluster
+from refbank.protocol.manifests import Manifest
+from refbank.station.contributions.database import Database
+from refbank.station.contributions.redundant_patches import (
+    NOVEL_DISTANCE,
+    compute_fallback_distances,
+)
+from refbank.station.contributions.reference_set import ReferenceSet, Segment
+from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
+from refbank.vectors import VectorIds, Vectors
+
+_COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
+
+
+def _find_members(values: VectorIds, sorted_ids: VectorIds) -> NDArray[np.bool_]:
+    """`np.isin`, without sorting the second array again for each segment."""
+    is_member: NDArray[np.bool_] = np.searchsorted(sorted_ids, values, "right") > np.searchsorted(
+        sorted_ids, values
+    )
+    return is_member
+
+
+def invalidate_covers(
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: PartTypeClient,
+    head: Manifest | None,
+    cluster: ClusterIdentity | None,
+) -> None:
+    """Forget the covering rows that `head` lacks, and adopt its filter threshold.
+
+    `cluster` was read before `head`, so the next call notices a restore during this sync.
+    """
+    properties = database.read_properties()
+    checked_version, newest_version = properties.checked_version, properties.newest_version
+    # After a restore, a vector ID of the lost versions may name another vector.
+    is_lost = classify_cluster(properties.cluster, cluster) != "same" or (
+        newest_version is not None and (head is None or not bank.has_version(*newest_version))
+    )
+    removed_ids = np.empty(0, np.int64)
+    if head and newest_version and not is_lost and head.version > checked_version:
+        removed_ids = np.sort(bank.list_removed_ids(checked_version, head.version))
+    with database.update_properties() as properties:
+        array_ids = reference_set.list_array_ids() if is_lost or len(removed_ids) else []
+        for segment in reference_set.read_segments(array_ids):
+            is_stale = _find_members(segment.coverage["vector_id"], removed_ids) | is_lost
+            is_stale |= _find_members(segment.coverage["second_vector_id"], removed_ids)
+            if is_stale.any():
+                segment.coverage["distance"][is_stale] = np.inf
+                segment.coverage["vector_id"][is_stale] = -1
+                reference_set.write_coverage(segment)
+        properties.checked_version = head.version if head else 0
+        properties.cluster = cluster
+        # Rounded like the stored distances, so that comparisons agree in either precision.
+        properties.filter_threshold = float(np.float32(head.filter_threshold if head else 0.0))
+        if is_lost:
+            properties.newest_version = None
+
+
+def _find_nearest_rows(
+    bank: PartTypeClient, patches: Vectors, threshold: float
+) -> dict[str, NDArray[Any]]:
+    """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
+    first = bank.score_patches(patches)
+    fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+    is_near = first.distances < NOVEL_DISTANCE * threshold
+    if is_near.any():
+        second = bank.score_patches(patches[is_near], first.version, first.vector_ids[is_near])
+        excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
+        try:
+            third = bank.score_patches(patches[is_near], first.version, excluded_ids)
+        except InvalidInputError:  # A node of release 0.1.0 excludes only one row.
+            third = second
+        second_ids[is_near] = second.vector_ids
+        fallback_distances[is_near] = compute_fallback_distances(
+            second.distances, third.distances, threshold
+        )
+    return {
+        "distance": first.distances,
+        "vector_id": first.vector_ids,
+        "fallback_distance": fallback_distances,
+        "second_vector_id": second_ids,
+        "is_novel": ~is_near & (threshold > 0),
+    }
+
+
+def _score_group(
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: PartTypeClient,
+    head: Manifest,
+    group: list[tuple[Segment, NDArray[np.intp], Vectors]],
+) -> None:
+    patches = np.concatenate([vectors for _, _, vectors in group])
+    starts = range(0, len(patches), REQUEST_PATCH_COUNT)
+    results = [
+        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold)
+        for i in starts
+    ]
+    fields = {name: np.concatenate([result[name] for result in results]) for name in results[0]}
+    newest_version = bank.client.get_floor(bank.part_type)
+    with database.update_properties() as properties:
+        properties.newest_version = newest_version
+        for segment, row_indices, _ in group:
+            count = len(row_indices)
+            fields["is_novel"][:count] |= segment.coverage["is_novel"][row_indices]
+            for name, values in fields.items():
+                segment.coverage[name][row_indices], fields[name] = values[:count], values[count:]
+            segment.scored_version = head.version
+            reference_set.write_coverage(segment)
+
+
+def score_uncovered(
+    database: Database,
+    reference_set: ReferenceSet,
+    bank: PartTypeClient,
+    head: Manifest,
+    array_ids: list[int],
+) -> None:
+    """Score the patches with no known row within the threshold, on `head` or a later version.
+
+    A later version is as good, because the next `invalidate_covers` sees every removal after
+    `head`. Progress is durable, so an interrupted call is not repeated from the start.
+    """
+    bank.client.raise_floor(bank.part_type, head.version, head.digest)
+    threshold = database.read_properties().filter_threshold
+    group: list[tuple[Segment, NDArray[np.intp], Vectors]] = []
+    patch_count = 0
+    for segment in reference_set.read_segments(array_ids):
+        is_current = segment.scored_version == head.version
+        row_indices = segment.find_withheld(
+            float(np.finfo(np.float32).max) if is_current else threshold
+        )
+        if len(row_indices) == 0:
+            continue
+        if (vectors := reference_set.read_patches(segment.array_id, row_indices)) is not None:
+            group.append((segment, row_indices, vectors))
+            patch_count += len(vectors)
+        if patch_count >= _COMMIT_PATCH_COUNT:
+            _score_group(database, reference_set, bank, head, group)
+            group, patch_count = [], 0
+    if group:
+        _score_group(database, reference_set, bank, head, group)

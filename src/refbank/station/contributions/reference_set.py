@@ -1,0 +1,213 @@
+"""The approved patches on disk, and for each patch the bank row that covers it."""
+
+from __future__ import annotations
+
+import enum
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.errors import InvalidInputError, OverloadedError
+from refbank.station.contributions.database import Database
+from refbank.vectors import Vectors, convert_to_rows
+
+_SEGMENT_BYTES = 4 * 2**20
+_SEGMENT_OVERHEAD_BYTES = 16 * 2**10  # partly filled pages and the rows of the tables
+_COVERAGE_DTYPE = np.dtype(
+    [
+        ("distance", "<f4"),
+        ("vector_id", "<i8"),
+        ("fallback_distance", "<f4"),
+        ("second_vector_id", "<i8"),
+        ("is_novel", "?"),
+        ("state", "u1"),
+    ]
+)
+
+
+class PatchState(enum.IntEnum):
+    WITHHELD = 0
+    SENT = 1  # in the outbox, or was
+    QUARANTINED = 2
+
+
+@dataclass(kw_only=True)
+class Segment:
+    """Consecutive patches of one approval batch."""
+
+    array_id: int
+    batch_id: int
+    scored_version: int  # the distances above the filter threshold are at least this recent
+    # For each patch: the `distance` to the bank row `vector_id` (infinity and -1 if no row is
+    # known), the second nearest row, `compute_fallback_distances` and its `state`.
+    coverage: NDArray[np.void]
+
+    def find_withheld(self, above_distance: float = -1.0) -> NDArray[np.intp]:
+        """Return the indices of the withheld patches with no known row within the distance."""
+        is_withheld = self.coverage["state"] == PatchState.WITHHELD
+        return np.flatnonzero(is_withheld & (self.coverage["distance"] > above_distance))
+
+
+class ReferenceSet:
+    """Thread-safe. A new batch may evict a segment that a running sync has listed."""
+
+    def __init__(self, database: Database, disk_budget_bytes: int) -> None:
+        self._database, self._disk_budget_bytes = database, disk_budget_bytes
+        self.last_batch_id_at_open = max(self.list_batch_ids(), default=0)
+
+    def add_batch(self, rows: NDArray[Any]) -> int:
+        """Store all of `rows` or none. Only one segment at a time is converted to float32."""
+        row_bytes = 4 * rows.shape[1]
+        segment_size = _SEGMENT_BYTES // row_bytes
+        starts = range(0, len(rows), segment_size)
+        # 1% pays for the page headers.
+        byte_count = int(1.01 * len(rows) * (row_bytes + _COVERAGE_DTYPE.itemsize))
+        byte_count += len(starts) * _SEGMENT_OVERHEAD_BYTES
+        if byte_count > self._disk_budget_bytes:
+            raise InvalidInputError(
+                f"patches needs {byte_count} bytes; disk_budget_bytes={self._disk_budget_bytes}"
+            )
+        with self._database.open_transaction():
+            if not self.evict_segments(byte_count):
+                raise OverloadedError(
+                    f"disk_budget_bytes={self._disk_budget_bytes} is used up by patches that are "
+                    "not yet summarized or sent; call sync_contributions, then retry"
+                )
+            batch_id = self._database.insert_row("batches", None, False)
+            for start in starts:
+                name = f"patches[{start}:]" if start else "patches"
+                vectors = convert_to_rows(rows[start : start + segment_size], name=name)
+                coverage = np.zeros(len(vectors), _COVERAGE_DTYPE)
+                coverage["distance"], coverage["vector_id"] = np.inf, -1
+                array_id, count = self._database.write_vectors(vectors), len(vectors)
+                self._database.insert_row("segments", array_id, batch_id, count, count, None, 0)
+                self._database.insert_row("coverages", array_id, coverage.tobytes())
+        return batch_id
+
+    def evict_segments(self, byte_count: int) -> bool:
+        """Free `byte_count` bytes of the budget if possible, and return whether it was.
+
+        Only summarized segments are evicted: oldest first, those without waiting patches before
+        the others.
+        """
+        database, limit_bytes = self._database, self._disk_budget_bytes - byte_count
+        if database.count_used_bytes() <= limit_bytes:
+            return True
+        with database.update_properties() as properties:
+            for array_id, waiting_count, residual_radius in database.run_query(
+                "SELECT array_id, waiting_count, residual_radius FROM segments "
+                "WHERE residual_radius IS NOT NULL ORDER BY waiting_count > 0, array_id"
+            ):
+                if database.count_used_bytes() <= limit_bytes:
+                    break
+                for table in ("segments", "coverages", "arrays"):
+                    database.run_query(f"DELETE FROM {table} WHERE array_id = ?", array_id)
+                properties.discarded_patch_count += waiting_count
+                properties.discarded_radius = max(properties.discarded_radius, residual_radius)
+            database.run_query(
+                "DELETE FROM batches "
+                "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
+            )
+            return database.count_used_bytes() <= limit_bytes
+
+    def list_array_ids(self, batch_ids: Collection[int] | None = None) -> list[int]:
+        """Return the segments of `batch_ids`, or of all batches."""
+        rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
+        return [key for key, batch_id in rows if batch_ids is None or batch_id in batch_ids]
+
+    def read_segments(self, array_ids: Iterable[int]) -> Iterator[Segment]:
+        """Yield the segments that still exist, one at a time."""
+        for array_id in array_ids:
+            for batch_id, scored_version, data in self._database.run_query(
+                "SELECT batch_id, scored_version, data "
+                "FROM segments JOIN coverages USING (array_id) WHERE array_id = ?",
+                array_id,
+            ):
+                yield Segment(
+                    array_id=array_id,
+                    batch_id=batch_id,
+                    scored_version=scored_version,
+                    coverage=np.frombuffer(data, _COVERAGE_DTYPE).copy(),
+                )
+
+    def read_patches(self, array_id: int, row_indices: NDArray[np.intp]) -> Vectors | None:
+        """Return None if the segment is evicted or corrupt."""
+        vectors = self._database.read_vectors(array_id)
+        return None if vectors is None else vectors[row_indices]
+
+    def read_sent_patches(
+        self, batch_ids: Collection[int]
+    ) -> Iterator[tuple[Segment, NDArray[np.intp], Vectors]]:
+        """Yield the batches' readable segments, with their sent patches and those row indices."""
+        for segment in self.read_segments(self.list_array_ids(batch_ids)):
+            indices = np.flatnonzero(segment.coverage["state"] == PatchState.SENT)
+            if (
+                len(indices)
+                and (patches := self.read_patches(segment.array_id, indices)) is not None
+            ):
+                yield segment, indices, patches
+
+    def write_coverage(self, segment: Segment) -> None:
+        with self._database.open_transaction():
+            self._database.run_query(
+                "UPDATE coverages SET data = ? WHERE array_id = ?",
+                segment.coverage.tobytes(),
+                segment.array_id,
+            )
+            self._database.run_query(
+                "UPDATE segments SET scored_version = ? WHERE array_id = ?",
+                segment.scored_version,
+                segment.array_id,
+            )
+
+    def set_state(self, array_id: int, row_indices: NDArray[np.intp], state: PatchState) -> None:
+        for segment in self.read_segments([array_id]):
+            segment.coverage["state"][row_indices] = state
+            self.write_coverage(segment)
+
+    def record_summary(self, array_id: int, waiting_count: int, residual_radius: float) -> None:
+        """Record what a summary left of a segment. From now on the segment may be evicted."""
+        self._database.run_query(
+            "UPDATE segments SET waiting_count = ?, residual_radius = ? WHERE array_id = ?",
+            waiting_count,
+            residual_radius,
+            array_id,
+        )
+
+    def count_patches(self) -> tuple[int, int]:
+        """Return the number of stored patches, and of those that wait for a sync."""
+        statement = "SELECT total(row_count), total(waiting_count) FROM segments"
+        patch_count, waiting_count = self._database.run_query(statement)[0]
+        return int(patch_count), int(waiting_count)
+
+    def count_unsummarized_patches(self) -> int:
+        statement = "SELECT total(row_count) FROM segments WHERE residual_radius IS NULL"
+        return int(self._database.run_query(statement)[0][0])
+
+    def list_batch_ids(self) -> list[int]:
+        statement = "SELECT batch_id FROM batches"
+        return [batch_id for (batch_id,) in self._database.run_query(statement)]
+
+    def list_quarantined_batch_ids(self) -> list[int]:
+        statement = "SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
+        return [batch_id for (batch_id,) in self._database.run_query(statement)]
+
+    def quarantine_batches(self, batch_ids: Iterable[int]) -> None:
+        """Exclude the batches from every later contribution, also if they are evicted."""
+        database = self._database
+        with database.open_transaction():
+            for batch_id in batch_ids:
+                database.run_query(
+                    "INSERT INTO batches VALUES (?, TRUE) "
+                    "ON CONFLICT (batch_id) DO UPDATE SET is_quarantined = TRUE",
+                    batch_id,
+                )
+            for array_id, row_count in database.run_query(
+                "SELECT array_id, row_count FROM segments JOIN batches USING (batch_id) "
+                "WHERE is_quarantined"
+            ):
+                self.set_state(array_id, np.arange(row_count), PatchState.QUARANTINED)
+                self.record_summary(array_id, 0, 0.0)

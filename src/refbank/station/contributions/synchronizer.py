@@ -1,0 +1,207 @@
+"""One sync: reconcile and send the outbox, recheck, summarize, and send the summary."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+import numpy as np
+
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.ledger import Receipt
+from refbank.protocol.manifests import Manifest
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.database import Database, Properties
+from refbank.station.contributions.delivery import Delivery
+from refbank.station.contributions.outbox import Outbox, OutboxEntry
+from refbank.station.contributions.recheck import invalidate_covers, score_uncovered
+from refbank.station.contributions.redundant_patches import (
+    REDUNDANT_PER_REQUIRED_PATCH,
+    take_redundant_patches,
+)
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.summary import POOL_BYTES, Candidates
+from refbank.station.part_type_client import PartTypeClient
+from refbank.vectors import Vectors
+
+# A sync with less of the hourly budget left selects nothing: a backlog would be rescored for a
+# contribution of a few vectors.
+_MIN_BUDGET_SHARE = 1 / 16
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SyncLimits:
+    thread_count: int
+    upload_vectors_per_hour: int
+    retention_seconds: float
+    max_retained_bytes: int
+
+
+class Synchronizer:
+    """Not thread-safe: one sync runs at a time."""
+
+    def __init__(
+        self,
+        database: Database,
+        reference_set: ReferenceSet,
+        binding: ClusterBinding,
+        limits: SyncLimits,
+        clock: Callable[[], float],
+    ) -> None:
+        self._database, self._reference_set, self._binding = database, reference_set, binding
+        self._outbox, self._limits, self._clock = Outbox(database), limits, clock
+        self.last_error: RefbankError | None = None
+
+    @contextmanager
+    def _record_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except UnavailableError as error:
+            logger.warning("the sync is incomplete, and the next one resumes it: %s", error)
+            self.last_error = error
+        except RefbankError as error:
+            self.last_error = error
+            raise
+
+    def sync_contributions(
+        self, bank: PartTypeClient, get_local_manifest: Callable[[], Manifest | None]
+    ) -> list[Receipt]:
+        database, reference_set, limits = self._database, self._reference_set, self._limits
+        started_at, self.last_error = self._clock(), None
+        delivery = Delivery(database, reference_set, bank, started_at)
+        array_ids = reference_set.list_array_ids()
+        with database.update_properties() as properties:
+            self._refill_budget(properties, started_at)
+        available_count = int(limits.upload_vectors_per_hour - properties.spent_vector_count)
+        has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
+        with self._record_errors():
+            self._binding.check_cluster(bank.timeout_seconds)
+            cluster, head = self._binding.identity, bank.read_head()
+            delivery.reconcile_ledger(head)
+            delivery.send_entries()
+            self._outbox.expire_vectors(
+                started_at - limits.retention_seconds, limits.max_retained_bytes
+            )
+            invalidate_covers(database, reference_set, bank, head, cluster)
+            if head is not None and head.row_count > 0 and has_budget:
+                score_uncovered(database, reference_set, bank, head, self._exclude_held(array_ids))
+        # An overloaded cluster would only get more work from an unfiltered summary.
+        if has_budget and not isinstance(self.last_error, OverloadedError):
+            if self.last_error is not None and (manifest := get_local_manifest()):
+                self._filter_offline(bank, manifest, self._exclude_held(array_ids))
+            self._summarize_patches(
+                self._exclude_held(array_ids), available_count, delivery.min_sequence
+            )
+        if self.last_error is None:
+            with self._record_errors():
+                delivery.send_entries()
+        return delivery.receipts
+
+    def _filter_offline(
+        self, bank: PartTypeClient, manifest: Manifest, array_ids: list[int]
+    ) -> None:
+        """Score on the replica. The next recheck sees every removal after `checked_version`."""
+        properties = self._database.read_properties()
+        is_own = get_cluster_id(properties.cluster) == get_cluster_id(self._binding.identity)
+        floor_version = (bank.client.get_floor(bank.part_type) or (0, ""))[0]
+        is_current = manifest.version >= max(properties.checked_version, floor_version)
+        if is_own and is_current and properties.filter_threshold > 0 and manifest.row_count > 0:
+            with suppress(UnavailableError):
+                score_uncovered(self._database, self._reference_set, bank, manifest, array_ids)
+
+    def _exclude_held(self, array_ids: list[int]) -> list[int]:
+        """The rest of a held upload's batches waits too, or it would get later summaries held."""
+        entries = filter(OutboxEntry.awaits_review, self._outbox.list_entries())
+        held_ids = self._reference_set.list_array_ids({i for e in entries for i in e.batch_ids})
+        return sorted(set(array_ids).difference(held_ids))
+
+    def _refill_budget(self, properties: Properties, now: float) -> None:
+        rate = self._limits.upload_vectors_per_hour
+        refill_count = max(now - properties.spent_at, 0.0) * rate / 3600
+        spent_count = min(properties.spent_vector_count, rate)
+        properties.spent_vector_count = max(spent_count - refill_count, 0.0)
+        properties.spent_at = now
+
+    def _read_kept_points(self, checked_version: int) -> Iterator[Vectors]:
+        """Yield the station's own points that cover patches, in groups of about POOL_BYTES.
+
+        Online, these are the entries that `checked_version` does not list. Once it does, only
+        the bank covers: a kept point that is not a bank row would double the radius. Offline,
+        the newest listed entries stand in for the bank. Rows that await a review cover nothing.
+        """
+        listed_bytes_left = POOL_BYTES if self.last_error else 0
+        quarantined_ids = self._reference_set.list_quarantined_batch_ids()
+        group: list[Vectors] = []
+        for entry in reversed(self._outbox.list_entries()):
+            if entry.awaits_review():
+                continue
+            if entry.version is not None and entry.version <= checked_version:
+                if listed_bytes_left <= 0:
+                    continue
+                listed_bytes_left -= entry.byte_count
+            if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is not None:
+                group.append(vectors)
+            if sum(item.nbytes for item in group) >= POOL_BYTES:
+                yield np.concatenate(group)
+                group = []
+        if group:
+            yield np.concatenate(group)
+
+    def _summarize_patches(
+        self, array_ids: list[int], available_count: int, min_sequence: int
+    ) -> None:
+        """Move up to `available_count` uncovered patches to the outbox, farthest first."""
+        database, properties = self._database, self._database.read_properties()
+        if properties.dimension is None:
+            return
+        threshold, dimension = properties.filter_threshold, properties.dimension
+        new_count = self._reference_set.count_unsummarized_patches()
+        while available_count > 0:
+            candidates = Candidates(
+                self._reference_set, array_ids, threshold, dimension, self._limits.thread_count
+            )
+            for points in self._read_kept_points(properties.checked_version):
+                candidates.cover_with(points)
+            max_count = min(available_count, POOL_BYTES // (4 * dimension))
+            uncovered = candidates.find_uncovered()
+            vectors, origins = candidates.select_farthest(max_count)
+            with database.open_transaction():
+                residual_radius = candidates.record_selection()
+                if len(vectors) == 0:
+                    return
+                if threshold > 0 and self.last_error is None:
+                    redundant = list(
+                        take_redundant_patches(
+                            self._reference_set,
+                            candidates.read_segments(uncovered),
+                            threshold,
+                            len(vectors) / max(new_count, len(vectors)),
+                            min(
+                                int(REDUNDANT_PER_REQUIRED_PATCH * len(vectors)),
+                                max_count - len(vectors),
+                            ),
+                        )
+                    )
+                    vectors = np.concatenate([vectors, *(rows for rows, _ in redundant)])
+                    origins = np.concatenate(
+                        [origins, *(np.full(len(rows), batch_id) for rows, batch_id in redundant)]
+                    )
+                with database.update_properties() as properties:
+                    properties.spent_vector_count += len(vectors)
+                self._reference_set.evict_segments(vectors.nbytes + origins.nbytes)
+                self._outbox.add_entry(
+                    vectors,
+                    origins,
+                    min_sequence=min_sequence,
+                    residual_radius=max(residual_radius, properties.discarded_radius),
+                    filter_threshold=threshold,
+                )
+                trigger_failpoint("station-during-outbox-write")
+            trigger_failpoint("station-after-outbox-write")
+            available_count = available_count - max_count if len(vectors) == max_count else 0

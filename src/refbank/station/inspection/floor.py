@@ -1,0 +1,85 @@
+"""The durable version floor: no verdict names a version below one that an earlier verdict did."""
+
+from __future__ import annotations
+
+import threading
+from pathlib import Path
+
+from refbank.errors import NotFoundError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.manifests import Manifest
+from refbank.station.part_type_client import PartTypeClient
+from refbank.station.state_files import read_state_file, write_state_file
+
+
+class VersionFloor:
+    """Thread-safe."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._lock, self._write_lock = path, threading.Lock(), threading.Lock()
+        # None if unknown, after a lost disk; version 0 if a quorum confirmed an empty bank.
+        self.value = read_state_file(path, tuple[int, str])
+        self._stored_version = -1 if self.value is None else self.value[0]
+
+    @property
+    def version(self) -> int:
+        return (self.value or (0, ""))[0]
+
+    def _store_version(self, version: int, digest: str) -> None:
+        if version > self._stored_version:  # Other verdicts do not wait for the disk.
+            with self._write_lock:
+                if version > self._stored_version:
+                    trigger_failpoint("station-before-floor-write")
+                    write_state_file(self._path, (version, digest))
+                    self._stored_version = version
+
+    def _raise_value(self, version: int, digest: str) -> bool:
+        with self._lock:
+            if self.value is None or version > self.value[0]:
+                self.value = (version, digest)
+            return version == self.value[0]
+
+    def advance_version(self, version: int, digest: str) -> bool:
+        """Persist the version if it is higher. Return False if it is below the floor."""
+        if version < self.version:
+            return False
+        self._store_version(version, digest)
+        return self._raise_value(version, digest)
+
+    def store_ahead(self, version: int, digest: str) -> None:
+        """Persist a version that the replica holds durably, without binding running verdicts."""
+        if version >= self.version and self.value is not None:
+            self._store_version(version, digest)
+
+    def delete_floor(self) -> None:
+        with self._write_lock, self._lock:
+            self._path.unlink(missing_ok=True)
+            self.value, self._stored_version = None, -1
+
+    def is_above_head(self, bank: PartTypeClient) -> bool:
+        """Return whether the head that a quorum confirms is below the floor."""
+        if (value := self.value) is None or value[0] == 0:
+            return False
+        try:
+            head = bank.read_head()
+        except NotFoundError:
+            return True
+        return head is None or head.version < value[0]
+
+    def advance_to_head(
+        self, bank: PartTypeClient, *, has_replica: bool = False
+    ) -> Manifest | None:
+        """Raise the floor to the head that a quorum confirms, and return that head.
+
+        With `has_replica`, the stored floor stays where it is. If an outage begins before the
+        replica has caught up, a restart then still finds a version that it may serve.
+        """
+        if (head := bank.read_head()) is None:
+            self.advance_version(0, "")
+            return None
+        if has_replica and self.value is not None:
+            self._raise_value(head.version, head.digest)
+        else:
+            self.advance_version(head.version, head.digest)
+        bank.client.raise_floor(bank.part_type, head.version, head.digest)
+        return head

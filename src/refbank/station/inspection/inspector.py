@@ -1,0 +1,191 @@
+"""Turns a part into a verdict: one score, one threshold and one floor, on either scoring path."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import time
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.call_options import CallOptions
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreResult
+from refbank.scoring.local_scorer import LocalScorer
+from refbank.scoring.scorer import BankScorer
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.inspection.calibration import Calibrator, Threshold
+from refbank.station.inspection.floor import VersionFloor
+from refbank.station.inspection.part_shapes import check_grid_width
+from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.part_type_client import PartTypeClient
+from refbank.station.replica.status import ScoringPath
+from refbank.station.results import Verdict
+
+_BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
+
+
+def _score_above_threshold(
+    bank: PartTypeClient,
+    part: NDArray[Any],
+    top_count: int | None,
+    threshold: Threshold,
+    options: CallOptions,
+) -> ScoreResult:
+    """Keep the distances above the threshold of the result's version, which is not known before.
+
+    The lowest recent threshold stands in for it. If that was too high, the search is repeated.
+    """
+    assumed = min([threshold.calibration.threshold, *threshold.bounds.values()])
+    result = bank.limit_timeout(options).score_live_patches(
+        part, top_count=top_count, threshold=assumed
+    )
+    value = threshold.compute_value(bank.limit_timeout(options), result.version)
+    if value < assumed:
+        return bank.limit_timeout(options).score_live_patches(
+            part, version=result.version, top_count=top_count, threshold=value
+        )
+    return result.finalize(None, value)
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class Inspector:
+    """Thread-safe. It is also the replica's `VersionListener`."""
+
+    bank: PartTypeClient
+    paths: ScoringPaths
+    floor: VersionFloor
+    binding: ClusterBinding
+    calibrator: Calibrator
+    min_patch_count: int | None
+    request_report: Callable[[], None]
+
+    def inspect_part(
+        self,
+        part: NDArray[Any],
+        top_count: int | None,
+        above_threshold_only: bool,
+        timeout_seconds: float,
+    ) -> Verdict:
+        def judge_on_path(
+            path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
+        ) -> Verdict:
+            bank = dataclasses.replace(self.bank, scorer=scorer)
+            while True:
+                if verdict := self._judge_part(
+                    path, bank, part, top_count, above_threshold_only, options
+                ):
+                    return verdict
+
+        options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
+        # A cluster is foreign only until its restore is complete.
+        if self.binding.is_refused or self.floor.value is None:
+            client.check_reachability(self.bank.part_type, timeout_seconds=timeout_seconds)
+            self.binding.check_cluster(timeout_seconds)
+        try:
+            if self.floor.value is None:
+                self.floor.advance_to_head(self.bank.limit_timeout(options))
+            return self.paths.run_on_paths(judge_on_path, options)
+        except RefbankError:
+            # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
+            if self.binding.identity and (observed := client.get_cluster_identity()):
+                self.binding.check_identity(observed)
+            raise
+
+    def _judge_part(
+        self,
+        path: ScoringPath,
+        bank: PartTypeClient,
+        part: NDArray[Any],
+        top_count: int | None,
+        above_threshold_only: bool,
+        options: CallOptions,
+    ) -> Verdict | None:
+        """Return None if a concurrent call has returned a newer version in the meantime."""
+        if path == "local" and (observed := bank.client.get_cluster_identity()) is not None:
+            self.binding.check_identity(observed)  # A restore makes the replica unusable.
+        threshold = self.calibrator.threshold  # read once, since a recalibration replaces it
+        if above_threshold_only and threshold is not None:
+            result = _score_above_threshold(bank, part, top_count, threshold, options)
+        else:
+            result = bank.limit_timeout(options).score_live_patches(part, top_count=top_count)
+            if np.isnan(result.distances).all():  # Only the threshold mode reads that as a pass.
+                raise UnavailableError(f"version={result.version} was answered without a distance")
+        if path == "cluster":
+            self.binding.check_identity(bank.client.get_cluster_identity())
+        verdict = Verdict(
+            outcome="not_inspected",
+            reason="the station has no calibration; call calibrate_threshold",
+            score=None if np.isnan(score := np.fmax.reduce(result.distances)) else float(score),
+            version=result.version,
+            distances=result.distances,
+            vector_ids=result.vector_ids,
+            scoring=path,
+            seconds_since_confirmation=self._measure_confirmation_age(path, result),
+        )
+        if threshold is not None:
+            verdict = self._apply_threshold(
+                verdict, threshold, bank.limit_timeout(options), part.shape
+            )
+        if self.floor.advance_version(result.version, result.digest):
+            return verdict
+        return None
+
+    def _measure_confirmation_age(self, path: ScoringPath, result: ScoreResult) -> float | None:
+        if path == "local" and self.paths.replica is not None:
+            confirmed_at = self.paths.replica.get_confirmation_time(result.digest)
+        else:
+            client = self.bank.client
+            confirmed_at = client.get_confirmation_time(self.bank.part_type, result.version)
+        return None if confirmed_at is None else time.monotonic() - confirmed_at
+
+    def _apply_threshold(
+        self, verdict: Verdict, threshold: Threshold, bank: PartTypeClient, shape: tuple[int, ...]
+    ) -> Verdict:
+        score, version, distances = verdict.score, verdict.version, verdict.distances
+        assert version is not None and distances is not None
+        self.calibrator.request_version(version)
+        was_capped = threshold.needs_recalibration
+        value = threshold.compute_value(bank, version)
+        if threshold.needs_recalibration != was_capped:
+            self.request_report()
+        verdict = dataclasses.replace(
+            verdict,
+            outcome="pass" if score is None or score <= value else "fail",
+            reason=None,
+            threshold=value,
+            calibration_version=threshold.calibration.version,
+            needs_recalibration=threshold.needs_recalibration,
+        )
+        # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
+        min_patch_count = self.min_patch_count or threshold.min_patch_count
+        check_grid_width(shape, min_patch_count, "patches")
+        if verdict.outcome == "pass" and len(distances) < min_patch_count:
+            reason = (
+                f"the part is incomplete: patches has {len(distances)} rows; expected at least "
+                f"min_patch_count={min_patch_count}"
+                + _BATCH_HINT
+                * (min_patch_count % len(distances) == 0)
+            )
+            verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        return verdict
+
+    def prepare_version(self, scorer: LocalScorer, manifest: Manifest) -> None:
+        """Compute the threshold, fill the search's caches and store the floor ahead of time."""
+        # The station's own extractor is checked in each verdict, which can report a mismatch.
+        extractor_id = scorer.part_type.extractor_id
+        bank = dataclasses.replace(self.bank, scorer=scorer, extractor_id=extractor_id)
+        if manifest.row_count > 0:
+            with contextlib.suppress(UnavailableError):  # After a timeout, a verdict does this.
+                bank.score_patches(np.zeros((1, manifest.dimension), np.float32), manifest.version)
+                if (threshold := self.calibrator.threshold) is not None:
+                    threshold.compute_value(bank, manifest.version, "background")
+        self.floor.store_ahead(manifest.version, manifest.digest)
+
+    def announce_version(self, version: int) -> None:
+        self.calibrator.request_version(version)
+        self.request_report()

@@ -1,0 +1,66 @@
+"""Waits until a station's chosen scoring path can score."""
+
+from __future__ import annotations
+
+import dataclasses
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.part_type_client import PartTypeClient
+from refbank.station.replica.status import ReplicaStatus, ScoringMode
+
+_POLL_SECONDS = 0.25
+_PROBE_TIMEOUT_SECONDS = 5.0
+# "auto" then accepts the cluster, which may be of a release without replicas.
+_MAX_REPLICA_ERROR_SECONDS = 5.0
+
+
+def _should_wait_for_replica(
+    mode: ScoringMode, status: ReplicaStatus, error_seconds: float
+) -> bool:
+    """Decide for a replica that lacks the newest version that the station knows."""
+    if status.error is None:
+        return True
+    is_recent = error_seconds < _MAX_REPLICA_ERROR_SECONDS
+    return mode == "auto" and status.version == 0 and not status.is_blocked and is_recent
+
+
+def wait_until_ready(
+    paths: ScoringPaths,
+    bank: PartTypeClient,
+    get_dimension: Callable[[float], int],
+    timeout_seconds: float,
+) -> None:
+    if not timeout_seconds >= 0:
+        raise InvalidInputError(f"timeout_seconds={timeout_seconds}; expected at least 0")
+    healthy_at = time.monotonic()
+    deadline = healthy_at + timeout_seconds
+    while True:
+        now, status = time.monotonic(), paths.get_status()
+        healthy_at = now if status.error is None else healthy_at
+        floor = bank.client.get_floor(bank.part_type)
+        version = max(floor[0] if floor else 0, status.head_version or 0, 1)
+        may_wait = now < deadline and _should_wait_for_replica(paths.mode, status, now - healthy_at)
+        if paths.replica is not None and status.version < version and may_wait:
+            paths.replica.wait_for_version(version, min(deadline, now + _POLL_SECONDS))
+            continue
+        has_no_path = paths.mode == "local" and not paths.has_usable_replica()
+        if has_no_path and status.is_blocked and status.error is not None:
+            raise status.error
+        try:
+            if has_no_path:
+                raise UnavailableError(status.describe_lag(version))
+            seconds = min(max(deadline - now, 1.0), _PROBE_TIMEOUT_SECONDS)
+            patch = np.zeros((1, get_dimension(seconds)), np.float32)
+            dataclasses.replace(bank, timeout_seconds=seconds).score_live_patches(patch)
+            return
+        except (UnavailableError, NotFoundError) as error:
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"the station cannot score: {error} (timeout_seconds={timeout_seconds:g})"
+                ) from error
+        time.sleep(_POLL_SECONDS)

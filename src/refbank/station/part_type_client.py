@@ -1,0 +1,116 @@
+"""The calls to the shared bank that verdicts, the sync and the calibration have in common."""
+
+from __future__ import annotations
+
+import time
+from dataclasses import dataclass, replace
+
+from numpy.typing import ArrayLike
+
+from refbank.client.calls.base import create_message
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.scoring.scorer import BankScorer
+from refbank.vectors import VectorIds, Vectors, convert_to_rows
+
+# Background requests are as small as two parts, so that a live part never queues for long.
+REQUEST_PATCH_COUNT = 1600
+
+
+@dataclass(frozen=True)
+class PartTypeClient:
+    client: Client
+    part_type: str
+    extractor_id: str | None
+    scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
+    timeout_seconds: float  # of each call
+
+    def limit_timeout(self, options: CallOptions) -> PartTypeClient:
+        """Return this bank with the time that is left until the deadline as its timeout."""
+        seconds = options.timeout_seconds
+        return self if seconds is None else replace(self, timeout_seconds=round(seconds, 3))
+
+    def read_head(self) -> Manifest | None:
+        """Return the head from a quorum, or None before the first version."""
+        try:
+            return self.client.get_manifest(self.part_type, timeout_seconds=self.timeout_seconds)
+        except NotFoundError:
+            self.client.get_part_type(self.part_type, timeout_seconds=self.timeout_seconds)
+            return None
+
+    def has_version(self, version: int, digest: str) -> bool:
+        """Return False if a restore from a backup has dropped the version from the history."""
+        try:
+            manifest = self.client.get_manifest(
+                self.part_type, version, timeout_seconds=self.timeout_seconds
+            )
+        except NotFoundError:
+            return False
+        return manifest.digest == digest
+
+    def list_contributions(
+        self, station_id: str, head: Manifest | None
+    ) -> list[ContributionRecord]:
+        if head is None:
+            return []
+        return self.client.list_contributions(
+            self.part_type,
+            head.version,
+            station_id=station_id,
+            timeout_seconds=self.timeout_seconds,
+        )
+
+    def list_changes(self, station_id: str, after_version: int) -> list[ContributionRecord]:
+        try:
+            return self.client.list_station_changes(
+                self.part_type,
+                station_id,
+                after_version=after_version,
+                timeout_seconds=self.timeout_seconds,
+            )
+        except NotFoundError as error:
+            raise UnavailableError(
+                f"a node of release 0.2.0 cannot list unpublished retractions ({error}); "
+                "upgrade the cluster"
+            ) from error
+
+    def list_removed_ids(self, after_version: int, version: int) -> VectorIds:
+        return self.client.list_removed_vector_ids(
+            self.part_type,
+            after_version=after_version,
+            version=version,
+            timeout_seconds=self.timeout_seconds,
+        )
+
+    def score_live_patches(
+        self,
+        patches: ArrayLike,
+        *,
+        version: int | None = None,
+        top_count: int | None = None,
+        threshold: float | None = None,
+        excluded_ids: VectorIds | None = None,
+        priority: Priority = "live",
+    ) -> ScoreResult:
+        query = create_message(
+            ScoreQuery,
+            version=version,
+            top_count=top_count,
+            threshold=threshold,
+            extractor_id=self.extractor_id,
+        )
+        rows = convert_to_rows(patches, name="patches")
+        options = CallOptions(priority, time.monotonic() + self.timeout_seconds)
+        return self.scorer.score_patches(rows, query, excluded_ids, options)
+
+    def score_patches(
+        self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None
+    ) -> ScoreResult:
+        """Score in the background: under overload, yield to live parts until the timeout."""
+        return self.score_live_patches(
+            patches, version=version, excluded_ids=excluded_ids, priority="background"
+        )

@@ -1,0 +1,425 @@
+"""A station's replica: all shards of its part type, which a thread keeps at the head."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import shutil
+import threading
+import time
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any, Protocol
+
+import msgspec
+
+from refbank.concurrency import gather_or_cancel, retry_with_backoff
+from refbank.errors import (
+    AuthenticationError,
+    ForeignClusterError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.manifests import Manifest, list_replica_blobs
+from refbank.protocol.messages import PartType
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.replication.memory import MemoryGuard
+from refbank.replication.resources import (
+    ResourceError,
+    check_disk_space,
+    check_memory,
+    estimate_download_bytes,
+)
+from refbank.replication.shared_memory import SharedBlobStore
+from refbank.replication.sharing import HostRegistry, SharingSource, find_sharing_directory
+from refbank.replication.source import HeadNotice, VersionSource
+from refbank.replication.subscriber import Subscriber
+from refbank.replication.threads import run_at_low_priority
+from refbank.scoring.local_scorer import LocalScorer
+from refbank.search import KernelCheckError, compile_kernels, prepare_indexes
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.replica.status import ReplicaStatus
+from refbank.station.state_files import read_state_file, write_state_file
+from refbank.storage.blobs import BlobStore
+from refbank.system.files import create_directory
+from refbank.system.memory import read_available_memory_bytes, release_free_memory
+
+_POLL_SECONDS = 10.0
+_UNCONFIRMED_POLL_SECONDS = 2.0
+_MAX_RETRY_SECONDS = 3.0
+_BLOCKED_RETRY_SECONDS = 15.0
+_IDENTITY_TIMEOUT_SECONDS = 2.0
+_UNUSED_SECONDS = 5.0  # a superseded version stays for the sync or calibration that uses it
+_MAX_SUPERSEDED_COUNT = 3
+_RECORD_INTERVAL_SECONDS = 60.0
+_SCRUB_INTERVAL_SECONDS = 3600.0
+_BLOCKING_ERRORS = (AuthenticationError, KernelCheckError, ResourceError, OSError)
+
+logger = logging.getLogger(__name__)
+
+
+class VersionListener(Protocol):
+    def prepare_version(self, scorer: LocalScorer, manifest: Manifest) -> None:
+        """Do what the first verdict on `manifest` would do. An error prevents the switch."""
+
+    def announce_version(self, version: int) -> None:
+        """The replica has switched to `version` or cannot leave it; with 0 it has none."""
+
+
+class _Record(msgspec.Struct, frozen=True, kw_only=True):
+    """What a restart without a network needs besides the blobs and the served version."""
+
+    cluster_id: str | None
+    part_type: PartType
+    confirmed_at: dict[str, float]  # Unix seconds, by manifest digest
+
+
+class StationReplica:
+    """Public methods are thread-safe. The private ones run on the replica's event loop."""
+
+    def __init__(
+        self,
+        directory: Path,
+        part_type: str,
+        create_source: Callable[[BlobStore], VersionSource],
+        binding: ClusterBinding,
+        thread_count: int,
+        memory_factor: float,
+    ) -> None:
+        """Start to load the stored version. Nothing is served or fetched before `start`."""
+        self._part_type, self._binding = part_type, binding
+        self._thread_count, self._memory_factor = thread_count, memory_factor
+        self._registry = HostRegistry(find_sharing_directory(), part_type, directory / "blobs")
+        self._blobs = SharedBlobStore(directory / "blobs", self._registry)
+        self._source = create_source(self._blobs)
+        self._sharing = SharingSource(self._source, self._blobs, self._registry)
+        memory = MemoryGuard(lambda: self._unload_versions(lacks_memory=True))
+        self._subscriber = Subscriber(directory, self._blobs, self._sharing, memory, rebases=True)
+        self._record_path = directory / "record"
+        self._record = read_state_file(self._record_path, _Record)
+        self.has_stored_version = self.is_loading_from_disk = self._record is not None
+        self._served: Manifest | None = None  # loaded or not
+        self._recorded_at = self._scrubbed_at = time.monotonic()
+        offset_seconds = time.monotonic() - time.time()
+        stored_times = self._record.confirmed_at if self._record else {}
+        self._confirmed_at = {
+            digest: seconds + offset_seconds
+            for digest, seconds in stored_times.items()
+            if seconds <= time.time()  # A PC without a battery starts with an early clock.
+        }
+        self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
+        self._changed, self._update_lock = threading.Condition(), asyncio.Lock()
+        self._status = ReplicaStatus(behind_since=time.monotonic())
+        self._loop = asyncio.new_event_loop()
+        self._listener: asyncio.Future[VersionListener] = self._loop.create_future()
+        self._task = self._loop.create_task(self._follow_forever())
+        self._thread = threading.Thread(target=self._run_loop, name="refbank-replica", daemon=True)
+        self._thread.start()
+
+    def start(self, listener: VersionListener) -> None:
+        self._loop.call_soon_threadsafe(self._listener.set_result, listener)
+
+    def close(self) -> None:
+        if self._loop.is_closed():
+            return
+        self._loop.call_soon_threadsafe(self._task.cancel)
+        self._thread.join()
+        self._loop.close()
+        with contextlib.suppress(OSError):
+            self._write_record()
+        self._subscriber.unload_all_versions()
+        self._scorer, error = None, UnavailableError("the Station was closed")
+        self._set_status(version=0, error=error, is_blocked=True)
+
+    def get_scorer(self) -> LocalScorer | None:
+        """Return None unless a version of the station's cluster is loaded."""
+        scorer, cluster_id = self._scorer or (None, None)
+        is_own = cluster_id == get_cluster_id(self._binding.identity)
+        return scorer if is_own and not self._binding.is_refused else None
+
+    def get_status(self) -> ReplicaStatus:
+        status = self._status
+        return status if self.get_scorer() else dataclasses.replace(status, version=0)
+
+    def get_manifest(self) -> Manifest | None:
+        current = self._subscriber.current
+        return current.manifest if current and self.get_scorer() else None
+
+    def confirm_head(self, digest: str, confirmed_at: float) -> None:
+        """Record that the station has read this head from a quorum by itself."""
+        self._loop.call_soon_threadsafe(self._record_confirmation, digest, confirmed_at)
+
+    def get_confirmation_time(self, digest: str) -> float | None:
+        """Return when a quorum last had `digest` as its head, by `time.monotonic`."""
+        return self._confirmed_at.get(digest)
+
+    def wait_for_version(
+        self, version: int, deadline: float, max_lag_seconds: float | None = None
+    ) -> bool:
+        """Return whether the replica has reached `version`, which must exist unless it is 1.
+
+        With `max_lag_seconds`, wait only for an update that is younger and has not failed.
+        """
+        with self._changed:
+            while (status := self.get_status()).version < version:
+                if status.behind_since is None:
+                    self._set_status(behind_since=time.monotonic())
+                    continue
+                end = deadline
+                if max_lag_seconds is not None:
+                    end = min(deadline, status.behind_since + max_lag_seconds)
+                has_failed = status.error is not None and max_lag_seconds is not None
+                if status.is_blocked or has_failed or time.monotonic() >= end:
+                    return False
+                self._changed.wait(min(end - time.monotonic(), _POLL_SECONDS))
+            return True
+
+    def _set_status(self, **changes: Any) -> None:
+        with self._changed:
+            self._status = dataclasses.replace(self._status, **changes)
+            self._changed.notify_all()
+
+    def _run_loop(self) -> None:
+        with contextlib.suppress(asyncio.CancelledError):
+            self._loop.run_until_complete(self._task)
+        # No thread may write to the state directory once the station has released it.
+        self._loop.run_until_complete(self._loop.shutdown_default_executor())
+
+    async def _follow_forever(self) -> None:
+        await asyncio.to_thread(self._registry.register_replica)
+        try:
+            await self._load_stored_version()
+        except Exception as error:  # The head replaces it.
+            logger.warning("the stored replica is not usable: %s", error)
+            self._set_status(error=error.with_traceback(None))
+        self.is_loading_from_disk = False
+        await asyncio.shield(self._listener)
+        await gather_or_cancel([self._follow_heads(), self._unload_periodically()])
+
+    async def _follow_heads(self) -> None:
+        while True:
+            await retry_with_backoff(self._follow_head, self._record_failure)
+
+    def _record_failure(self, error: Exception, previous_seconds: float) -> float:
+        if str(error) != str(self._status.error):
+            if isinstance(error, RefbankError | OSError):
+                logger.info("the replica does not follow the head: %s", error)
+            else:
+                logger.error("the replica does not follow the head", exc_info=error)
+        was_blocked, is_blocked = self._status.is_blocked, isinstance(error, _BLOCKING_ERRORS)
+        # The traceback would keep the shards of a failed load in memory.
+        self._set_status(error=error.with_traceback(None), is_blocked=is_blocked)
+        if is_blocked and not was_blocked:
+            logger.warning("the station cannot update its replica: %s", error)
+            self._listener.result().announce_version(self._status.version)
+        max_seconds = _BLOCKED_RETRY_SECONDS if is_blocked else _MAX_RETRY_SECONDS
+        return min(max(2 * previous_seconds, 0.1), max_seconds)
+
+    async def _load_stored_version(self) -> None:
+        if self._record is None or (digest := await self._subscriber.read_served_digest()) is None:
+            return
+        self._served = manifest = await self._subscriber.fetch_manifest(digest)
+        await self._load_shards(manifest)
+        await asyncio.shield(self._listener)
+        if self._record.cluster_id == get_cluster_id(self._binding.identity):
+            await self._switch_version(manifest)
+
+    async def _load_shards(self, manifest: Manifest) -> None:
+        # Beside a serving version, one thread leaves the other cores to live parts.
+        thread_count = 1 if self._subscriber.current else self._thread_count
+        shards = range(len(manifest.shards))
+        load = self._subscriber.load_version(manifest.digest, shards, thread_count)
+        await gather_or_cancel([load, run_at_low_priority(compile_kernels)])
+
+    async def _switch_version(self, manifest: Manifest) -> None:
+        """After a crash at any step, the stored version is complete and at least the floor."""
+        assert self._record is not None
+        subscriber, listener = self._subscriber, self._listener.result()
+        loaded = await subscriber.load_version(manifest.digest, range(len(manifest.shards)))
+        scorer = LocalScorer(subscriber, self._record.part_type, self._thread_count)
+        indexes = [loaded.shards[shard].index for shard in sorted(loaded.shards)]
+        await run_at_low_priority(lambda: prepare_indexes(indexes))
+        trigger_failpoint("replica-before-save")
+        await subscriber.save_served_version(manifest.digest)
+        self._served = manifest
+        trigger_failpoint("replica-after-save")
+        await asyncio.to_thread(listener.prepare_version, scorer, manifest)
+        trigger_failpoint("replica-before-switch")
+        subscriber.switch_version(loaded)
+        self._scorer = (scorer, self._record.cluster_id)
+        self._set_status(version=manifest.version, behind_since=None, error=None, is_blocked=False)
+        trigger_failpoint("replica-after-switch")
+        listener.announce_version(manifest.version)
+
+    async def _discard_versions(self) -> None:
+        """The blobs stay for now: each is named after its content, so it may be of use again."""
+        self._scorer = self._served = None
+        had_version = self._status.version > 0
+        self._set_status(version=0, head_version=None, behind_since=None)
+        await self._subscriber.discard_versions()
+        trigger_failpoint("replica-after-discard")
+        if had_version:
+            self._listener.result().announce_version(0)
+
+    async def _read_head(self) -> HeadNotice:
+        status = self._status
+        is_current = status.error is None and status.head_version is not None
+        # A node that has just started has no confirmation yet.
+        is_unconfirmed = self._served is not None and self._served.digest not in self._confirmed_at
+        wait_seconds = _UNCONFIRMED_POLL_SECONDS if is_unconfirmed else _POLL_SECONDS
+        try:
+            notice = await self._source.wait_for_head(
+                status.version if is_current else None, wait_seconds
+            )
+        except AuthenticationError:
+            await self._check_cluster()  # Another cluster refuses every token.
+            await self._discard_versions()
+            await asyncio.to_thread(self._delete_blobs, ())
+            raise
+        except NotFoundError:
+            await self._check_cluster()
+            await self._discard_versions()
+            raise
+        except ForeignClusterError as error:
+            if not isinstance(error, NodeUnreachableError):  # A majority of the endpoints says so.
+                self._binding.is_refused = True
+            raise
+        if notice.cluster != self._binding.identity or self._binding.is_refused:
+            await self._check_cluster()
+        if get_cluster_id(notice.cluster) != get_cluster_id(self._binding.identity):
+            raise ForeignClusterError("the cluster changed while its head was read")
+        return notice
+
+    async def _check_cluster(self) -> None:
+        await asyncio.to_thread(self._binding.check_cluster, _IDENTITY_TIMEOUT_SECONDS)
+
+    async def _adopt_notice(self, notice: HeadNotice) -> None:
+        cluster_id, record, served = get_cluster_id(notice.cluster), self._record, self._served
+        is_replaced = served and served.version == notice.version and served.digest != notice.digest
+        if record is None or record.cluster_id != cluster_id or is_replaced:
+            await self._discard_versions()
+            record = None
+        if notice.age_seconds is not None:
+            self._record_confirmation(notice.digest, time.monotonic() - notice.age_seconds)
+        if record is None or record.part_type != notice.part_type:
+            record = _Record(cluster_id=cluster_id, part_type=notice.part_type, confirmed_at={})
+            await asyncio.to_thread(write_state_file, self._record_path, record)
+            self._record = record
+
+    def _record_confirmation(self, digest: str, confirmed_at: float) -> None:
+        """Keep the times of the versions in use and of the latest few heads."""
+        times, loaded = self._confirmed_at, self._subscriber.list_versions()
+        kept = {*list(times)[-_MAX_SUPERSEDED_COUNT:], *(v.manifest.digest for v in loaded)}
+        self._confirmed_at = {
+            **{key: seconds for key, seconds in times.items() if key in kept},
+            digest: max(times.get(digest, confirmed_at), confirmed_at),
+        }
+
+    def _write_record(self) -> None:
+        if self._record is not None:
+            offset_seconds = time.time() - time.monotonic()
+            times = {d: seconds + offset_seconds for d, seconds in self._confirmed_at.items()}
+            record = msgspec.structs.replace(self._record, confirmed_at=times)
+            write_state_file(self._record_path, record)
+
+    async def _follow_head(self) -> None:
+        try:
+            notice = await self._read_head()
+        except Exception:
+            self._set_status(failing_since=None)  # The cluster is no better than the replica.
+            raise
+        try:
+            await asyncio.to_thread(create_directory, self._blobs.directory)  # if it was deleted
+            await self._adopt_notice(notice)
+            self._set_status(head_version=max(notice.version, self._status.head_version or 0))
+            if is_newer := notice.version > self._status.version:
+                self._set_status(behind_since=self._status.behind_since or time.monotonic())
+                self._unload_versions()
+                async with self._update_lock:
+                    await self._update_replica(notice)
+        except Exception:
+            self._set_status(failing_since=self._status.failing_since or time.monotonic())
+            raise
+        self._set_status(behind_since=None, error=None, is_blocked=False, failing_since=None)
+        with contextlib.suppress(OSError, UnavailableError):  # The loaded version needs no disk.
+            await self._maintain_files(is_newer)
+
+    async def _update_replica(self, notice: HeadNotice) -> None:
+        if self._served is not None and self._served.version > notice.version:
+            manifest = self._served  # A node lags, and the stored version has failed to load.
+        else:
+            manifest = await self._subscriber.fetch_manifest(notice.digest)
+            if (manifest.part_type, manifest.version) != (self._part_type, notice.version):
+                raise UnavailableError(
+                    f"the head version={notice.version} names version={manifest.version} of "
+                    f"part_type={manifest.part_type!r}"
+                )
+        digests = list_replica_blobs(manifest)
+        served_digests = list_replica_blobs(self._served) if self._served else []
+        await asyncio.to_thread(self._delete_blobs, {*digests, *served_digests})
+        try:
+            if missing := await self._sharing.link_blobs(digests):
+                await asyncio.to_thread(self._check_resources, manifest, missing)
+            if not self._status.is_blocked:  # Otherwise the error is likely to recur.
+                self._set_status(error=None)
+            await self._load_shards(manifest)
+        except OSError:
+            await asyncio.to_thread(self._delete_blobs, served_digests)
+            raise
+        await self._switch_version(manifest)
+
+    def _check_resources(self, manifest: Manifest, missing_digests: list[str]) -> None:
+        if self._subscriber.current is None:
+            check_memory(manifest, self._memory_factor, read_available_memory_bytes())
+        directory = self._blobs.directory
+        partial_bytes = sum(path.stat().st_size for path in directory.glob("*.*"))
+        download_bytes = estimate_download_bytes(manifest, missing_digests) - partial_bytes
+        usage = shutil.disk_usage(directory)
+        check_disk_space(download_bytes, usage.free, usage.total)
+
+    def _delete_blobs(self, kept_digests: Collection[str]) -> None:
+        """Also delete the partial downloads of other blobs."""
+        for path in self._blobs.directory.iterdir():
+            if path.name.partition(".")[0] not in kept_digests:
+                with contextlib.suppress(OSError):  # Windows keeps a file that a peer has open.
+                    path.unlink()
+
+    async def _maintain_files(self, has_switched: bool) -> None:
+        """Keep the disk ready for a restart during an outage."""
+        if self._served is None:
+            return
+        digests, now = list_replica_blobs(self._served), time.monotonic()
+        if has_switched:
+            await asyncio.to_thread(self._delete_blobs, digests)
+            await asyncio.to_thread(self._registry.register_replica)
+            trigger_failpoint("replica-after-cleanup")
+        if is_damaged := await self._subscriber.read_served_digest() != self._served.digest:
+            await self._subscriber.save_served_version(self._served.digest)
+        if has_switched or is_damaged or now - self._recorded_at > _RECORD_INTERVAL_SECONDS:
+            self._recorded_at = now
+            await asyncio.to_thread(self._write_record)
+        if now - self._scrubbed_at > _SCRUB_INTERVAL_SECONDS:
+            self._scrubbed_at = now
+            await run_at_low_priority(lambda: list(map(self._blobs.verify, digests)))
+        await self._sharing.fetch_blobs(digests)
+
+    def _unload_versions(self, *, lacks_memory: bool = False) -> None:
+        self._subscriber.unload_versions(
+            _UNUSED_SECONDS, _MAX_SUPERSEDED_COUNT, lacks_memory=lacks_memory
+        )
+
+    async def _unload_periodically(self) -> None:
+        known_digests: list[str] = []
+        while True:
+            await asyncio.sleep(1.0)
+            if not self._update_lock.locked():  # The version that it prepares counts as unused.
+                self._unload_versions()
+                digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
+                if digests != known_digests:
+                    known_digests = digests
+                    await run_at_low_priority(release_free_memory)

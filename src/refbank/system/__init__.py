@@ -1,0 +1,1 @@
+"""Control groups, cores, memory and files of the operating system."""

@@ -132,12 +132,29 @@ groups:
         annotations:
           summary: "{{ $labels.subject }} still scores on retracted rows, so it may pass defects"
 
+      - alert: RefbankStationThresholdOutlying
+        expr: max by (subject) (refbank_problem{kind="station_threshold_outlying"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The threshold of {{ $labels.subject }} is far from those of the other stations"
+
+      - alert: RefbankStationNotInspecting
+        expr: max by (part_type, station) (refbank_station_uninspected_ratio) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.station }} has not inspected {{ $value | humanizePercentage }} of its recent
+            parts of {{ $labels.part_type }}
+
       # The excluded kinds have alerts of their own.
       - alert: RefbankProblem
         expr: >-
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
-          kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction"})
+          kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
+          kind!="station_threshold_outlying"})
         for: 5m
         labels: {severity: warning}
         annotations:

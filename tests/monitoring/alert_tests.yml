@@ -122,10 +122,23 @@ tests:
       - {series: 'refbank_problem{kind="uploads_held", subject="door"}', values: 1x10}
       - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s1"}', values: 1x10}
       - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s2"}', values: _x9 1x1}
+      - {series: 'refbank_problem{kind="station_threshold_outlying", subject="door/s3"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="RefbankEtcdLinkBroken", subject="a->b"}', value: 1}
           - {labels: '{alertname="RefbankStationLagsRetraction", subject="door/s1"}', value: 1}
+          - {labels: '{alertname="RefbankStationThresholdOutlying", subject="door/s3"}', value: 1}
           - {labels: '{alertname="RefbankProblem", subject="b"}', value: 1}
+
+  - name: only a lasting share of uninspected parts fires
+    interval: 1m
+    input_series:
+      - {series: 'refbank_station_uninspected_ratio{part_type="door", station="blind"}', values: 0.9x15}
+      - {series: 'refbank_station_uninspected_ratio{part_type="door", station="healthy"}', values: 0.002x15}
+      - {series: 'refbank_station_uninspected_ratio{part_type="door", station="starting"}', values: 1x5 0.01x9}
+    promql_expr_test:
+      - expr: count by (alertname, station) (ALERTS{alertstate="firing", station!=""})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="RefbankStationNotInspecting", station="blind"}', value: 1}]

@@ -145,7 +145,14 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
             for s in client.list_stations("door")
         },
     }
-    report = StationReport(session_id="a", scoring="local", loaded_version=2)
+    report = StationReport(
+        session_id="a",
+        scoring="local",
+        loaded_version=2,
+        threshold=1.5,
+        reject_rate=0.0,
+        uninspected_share=0.0,
+    )
     client.send_station_report("door", "s1", report)
     samples = wait_until_exported(cluster.endpoints[0], token, expected)
     for endpoint in cluster.endpoints[1:]:

@@ -62,3 +62,24 @@ def test_a_station_that_is_cut_off_lags_a_later_retraction(fields, expected):
         for problem in station_reports.find_station_problems("door", received, 5, now)
     ]
     assert kinds == expected
+
+
+@pytest.mark.parametrize(
+    ("thresholds", "expected"),
+    [
+        ([], []),
+        ([9.0, None], []),
+        ([1.0, 1.1, 0.9], []),
+        ([1.0, 2.0], [(1, "pass defects")]),
+        ([1.0, 2.0, 1.05, 2.0], [(1, "pass defects"), (3, "pass defects")]),
+        ([2.0, 0.0, 2.1], [(1, "reject normal parts")]),
+    ],
+)
+def test_a_threshold_far_from_the_median_is_a_problem(thresholds, expected):
+    table, now = ReportTable(), EXPIRY_SECONDS
+    table.add_report("cut-off", StationReport(session_id="a", scoring="local", threshold=99), 0.0)
+    for index, threshold in enumerate(thresholds):
+        table.add_report(f"s{index}", StationReport(session_id="a", threshold=threshold), now)
+    problems = station_reports.find_threshold_problems("door", table.list_reports(now), now)
+    for problem, (index, effect) in zip(problems, expected, strict=True):
+        assert problem.subject == f"door/s{index}" and effect in problem.message

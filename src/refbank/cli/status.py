@@ -26,6 +26,10 @@ def _compute_pending_seconds(status: PartTypeStatus) -> int | None:
     return max(round(time.time() - status.oldest_pending_at), 0)
 
 
+def _format_share(share: float | None) -> str | None:
+    return None if share is None else f"{share:.1%}"
+
+
 def print_status(
     timeout_seconds: Annotated[float, typer.Option(min=0, help="Limit for the request.")] = 10.0,
     config: ConfigOption = DEFAULT_CONFIG,
@@ -91,6 +95,9 @@ def print_status(
                 "Part type": lambda item: item[0],
                 "Scoring": lambda item: item[1].scoring,
                 "Loaded version": lambda item: item[1].loaded_version,
+                "Threshold": lambda item: item[1].threshold,
+                "Failed": lambda item: _format_share(item[1].reject_rate),
+                "Uninspected": lambda item: _format_share(item[1].uninspected_share),
                 "Reported": lambda item: format_time(item[1].reported_at),
                 "Reason": lambda item: item[1].scoring_reason,
             },

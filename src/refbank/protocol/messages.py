@@ -153,6 +153,10 @@ class OpenStation(msgspec.Struct, frozen=True, kw_only=True):
     loaded_version: int | None  # of its replica
     reported_at: float
     lags_retraction: bool  # it scores on a replica that still has retracted rows
+    threshold: float | None = None  # None without a calibration
+    recent_part_count: int = 0  # that the next two fields describe
+    reject_rate: float | None = None  # of the parts that passed or failed
+    uninspected_share: float | None = None
 
 
 class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):

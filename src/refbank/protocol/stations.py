@@ -15,6 +15,7 @@ MAX_REASON_LENGTH = 300
 UNKNOWN_RESIDUAL_RADIUS = 1e30
 
 _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+_Share = Annotated[float, Meta(ge=0, le=1)]
 
 
 class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -28,6 +29,10 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None
     loaded_version: _Version | None = None  # of its replica
     is_closed: bool = False  # this is the session's last report
+    threshold: Annotated[float, Meta(ge=0)] | None = None  # None without a calibration
+    recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe
+    reject_rate: _Share | None = None  # of the parts that passed or failed
+    uninspected_share: _Share | None = None
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

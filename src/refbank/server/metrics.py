@@ -112,6 +112,18 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
     )
 
 
+# Each metric's description and the field of OpenStation that holds its value.
+_STATION_FIELDS = {
+    "refbank_station_loaded_version": ("The version of the station's replica.", "loaded_version"),
+    "refbank_station_threshold": ("The station's pass threshold.", "threshold"),
+    "refbank_station_reject_ratio": ("Failed share of its recent judged parts.", "reject_rate"),
+    "refbank_station_uninspected_ratio": (
+        "Share of its recent parts that were not inspected.",
+        "uninspected_share",
+    ),
+}
+
+
 def _collect_open_stations(stations: Mapping[str, Sequence[OpenStation]]) -> Iterator[Metric]:
     """Of two sessions with one station ID, the one with the older replica counts."""
     unique = {
@@ -119,12 +131,9 @@ def _collect_open_stations(stations: Mapping[str, Sequence[OpenStation]]) -> Ite
         for name, items in stations.items()
         for station in sorted(items, key=lambda station: -(station.loaded_version or 0))
     }
-    yield _create_gauge(
-        "refbank_station_loaded_version",
-        "The version of the station's replica.",
-        ["part_type", "station"],
-        [(labels, station.loaded_version) for labels, station in unique.items()],
-    )
+    for name, (description, field) in _STATION_FIELDS.items():
+        samples = [(labels, getattr(station, field)) for labels, station in unique.items()]
+        yield _create_gauge(name, description, ["part_type", "station"], samples)
     yield _create_gauge(
         "refbank_station_scores_locally",
         "1 if the station scores on its replica, 0 if on the nodes.",

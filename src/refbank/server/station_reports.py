@@ -6,8 +6,9 @@ every session of a station ID. A new collector has all reports after one interva
 
 from __future__ import annotations
 
+import statistics
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -26,6 +27,8 @@ MAX_STATION_COUNT = 50_000  # of one part type
 _MAX_SESSION_COUNT = 8  # of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
+# Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
+_MAX_THRESHOLD_RATIO = 1.2
 
 
 def _get_expiry_seconds(report: StationReport) -> float:
@@ -129,6 +132,32 @@ def find_station_problems(
         )
 
 
+def find_threshold_problems(
+    part_type: str, reports: Sequence[ReceivedReport], now: float
+) -> Iterator[Problem]:
+    """Name the stations whose threshold is far from the median of their part type.
+
+    Of two middle values the lower counts, since a high threshold fails silently.
+    """
+    thresholds = {
+        received.station_id: received.report.threshold
+        for received in reports
+        if received.report.threshold is not None and now - received.received_at < EXPIRY_SECONDS
+    }
+    median = statistics.median_low(thresholds.values() or [0.0])
+    for station_id, threshold in thresholds.items():
+        if max(threshold, median) > _MAX_THRESHOLD_RATIO * min(threshold, median):
+            effect = "pass defects" if threshold > median else "reject normal parts"
+            yield Problem(
+                kind="station_threshold_outlying",
+                subject=f"{part_type}/{station_id}",
+                message=f"The threshold of station {station_id} on {part_type} is "
+                f"{threshold:.4g}, and the median of {len(thresholds)} stations is {median:.4g}, "
+                f"so it may {effect}. Check its camera, calibration parts and false_reject_rate, "
+                "then call calibrate_threshold.",
+            )
+
+
 class StationReports:
     """Routes each report to its part type's collector."""
 
@@ -161,23 +190,26 @@ class StationReports:
         body = await self._peers.call_peer(collector, "GET", path)
         return msgspec.json.decode(body, type=list[ReceivedReport])
 
-    def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:
-        """Yield each report with its part type and that one's newest retracting version.
+    def _list_collected_names(self) -> list[str]:
+        """A former collector's reports are outdated, so only the current one lists them."""
+        names = self._tables.keys() & self._catalog.part_types.keys()
+        return [name for name in names if self.get_collector(name) == self._peers.member]
 
-        A former collector's reports are outdated, so only the current one lists them.
-        """
+    def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:
+        """Yield each report with its part type and that one's newest retracting version."""
         archives = {archive.name: archive for archive in self._archives.list_opened()}
-        for name in self._tables.keys() & self._catalog.part_types.keys():
-            if self.get_collector(name) == self._peers.member:
-                table = archives[name].store.history.get_table() if name in archives else None
-                version = 0 if table is None else int(table["retracted_version"].max(initial=0))
-                for received in self._tables[name].list_reports(now):
-                    yield name, received, version
+        for name in self._list_collected_names():
+            table = archives[name].store.history.get_table() if name in archives else None
+            version = 0 if table is None else int(table["retracted_version"].max(initial=0))
+            for received in self._tables[name].list_reports(now):
+                yield name, received, version
 
     def list_problems(self) -> Iterator[Problem]:
         now = time.time()
         for name, received, retracted_version in self._list_collected(now):
             yield from find_station_problems(name, received, retracted_version, now)
+        for name in self._list_collected_names():
+            yield from find_threshold_problems(name, self._tables[name].list_reports(now), now)
 
     def list_open_stations(self) -> dict[str, list[OpenStation]]:
         """Return the stations of the part types that this node collects."""
@@ -191,6 +223,10 @@ class StationReports:
                     loaded_version=report.loaded_version,
                     reported_at=received.received_at,
                     lags_retraction=lags_retraction(report, retracted_version),
+                    threshold=report.threshold,
+                    recent_part_count=report.recent_part_count,
+                    reject_rate=report.reject_rate,
+                    uninspected_share=report.uninspected_share,
                 )
                 stations.setdefault(name, []).append(station)
         return stations

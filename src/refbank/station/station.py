@@ -37,6 +37,7 @@ from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
+from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
@@ -131,6 +132,7 @@ class Station:
         )
         self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
         self._min_patch_count = min_patch_count
+        self._outcomes = OutcomeWindow()
         directory = Path(state_directory).absolute()
         with contextlib.ExitStack() as stack:
             self._database = stack.enter_context(
@@ -356,13 +358,15 @@ class Station:
         try:
             self._check_open()
             part = convert_to_part(patches, "patches")
-            return self._inspector.inspect_part(
+            verdict = self._inspector.inspect_part(
                 part, top_count, above_threshold_only, timeout_seconds
             )
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
-            return Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+            verdict = Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+        self._outcomes.add_outcome(verdict.outcome)
+        return verdict
 
     def _needs_recalibration(self) -> bool:
         threshold = self._calibrator.threshold
@@ -373,6 +377,7 @@ class Station:
         if client.get_cluster_identity() != self._binding.identity:
             self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
         choice = self._paths.select_paths()
+        threshold, rates = self._calibrator.threshold, self._outcomes.compute_rates()
         report = StationReport(
             session_id=session_id,
             version=None if floor is None else floor[0],
@@ -382,6 +387,10 @@ class Station:
             scoring_reason=choice.reason[:MAX_REASON_LENGTH],
             loaded_version=self._paths.get_status().version or None,
             is_closed=self._is_closed,
+            threshold=None if threshold is None else threshold.calibration.threshold,
+            recent_part_count=rates.part_count,
+            reject_rate=rates.reject_rate,
+            uninspected_share=rates.uninspected_share,
         )
         return client.send_station_report(
             self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS

@@ -246,7 +246,7 @@ class Calibrator:
         max_increase: float,
         on_change: Callable[[], None],
     ) -> None:
-        """`on_change` is called after each calibration that sets, keeps or lifts the cap."""
+        """`on_change` is called after each calibration."""
         self._directory, self._bank, self._path = directory, bank, directory / CALIBRATION_FILE_NAME
         self._max_increase, self._on_change = max_increase, on_change
         self._lock = threading.Lock()  # held while calibrating; never needed to read the result
@@ -296,8 +296,7 @@ class Calibrator:
         self._parts, self.threshold = parts, threshold
         if calibration.needs_recalibration and not (previous and previous.needs_recalibration):
             logger.warning("the threshold is capped; call calibrate_threshold: %s", calibration)
-        if calibration.needs_recalibration or (replaced and replaced.needs_recalibration):
-            self._on_change()
+        self._on_change()
         return calibration
 
     def calibrate_threshold(

@@ -15,13 +15,15 @@ from refbank.protocol.messages import PartType
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 
-class HeadStatement(msgspec.Struct, frozen=True, kw_only=True):
+class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A version that `cluster` has committed. A newer one may exist."""
 
     cluster: ClusterIdentity | None
     part_type: PartType
     version: int  # 0 before the first version
     digest: str  # of the manifest; empty before the first version
+    # The newest version that applied a retraction, or 0. None if unknown, as for release 0.3.0.
+    retracted_version: int | None = None
 
 
 class SignedHead(msgspec.Struct, frozen=True, kw_only=True):

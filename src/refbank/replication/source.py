@@ -20,6 +20,7 @@ class HeadNotice:
     cluster: ClusterIdentity | None
     # Time since a quorum last confirmed this head to that node; None if it does not know.
     age_seconds: float | None
+    retracted_version: int | None = None  # as in HeadStatement
 
 
 class BlobSource(Protocol):

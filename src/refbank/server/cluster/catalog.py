@@ -41,6 +41,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     coverage_radius: float
     published_at: float
     merge_slowdown: float = 1.0  # the duration of recent merges over their estimate
+    retracted_version: int | None = None  # as in HeadStatement
 
 
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
@@ -144,7 +145,11 @@ class Catalog:
         head = self.heads.get(part_type.name)
         version, digest = (head.version, head.digest) if head else (0, "")
         return HeadStatement(
-            cluster=self.identity, part_type=part_type, version=version, digest=digest
+            cluster=self.identity,
+            part_type=part_type,
+            version=version,
+            digest=digest,
+            retracted_version=head.retracted_version if head else None,
         )
 
     def _get_seal(self) -> Seal | None:

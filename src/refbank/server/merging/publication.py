@@ -247,6 +247,14 @@ class Publication:
         trigger_failpoint("publish-after-staging")
         return reset_keys
 
+    def _find_retracted_version(self) -> int:
+        """Return the newest version that applies a retraction, the draft included."""
+        if self._merged.retractions:
+            return self._version
+        if self._head is not None and self._head.retracted_version is not None:
+            return self._head.retracted_version
+        return int(self._archive.store.history.get_table()["retracted_version"].max(initial=0))
+
     async def _commit_draft(
         self,
         draft: Manifest,
@@ -264,6 +272,7 @@ class Publication:
             coverage_radius=draft.coverage_radius,
             published_at=time.time(),
             merge_slowdown=decisions.compute_slowdown(slowdown, elapsed_seconds, sum(estimates)),
+            retracted_version=self._find_retracted_version(),
         )
         transaction = decisions.create_commit_transaction(
             self._name, head, self._lease.token, seen, reset_keys

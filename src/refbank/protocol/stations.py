@@ -28,6 +28,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
     scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None
     loaded_version: _Version | None = None  # of its replica
+    replica_stall: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None  # its cause
     is_closed: bool = False  # this is the session's last report
     threshold: Annotated[float, Meta(ge=0)] | None = None  # None without a calibration
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe

@@ -115,6 +115,13 @@ def find_station_problems(
         )
     if now - received.received_at >= EXPIRY_SECONDS:
         return
+    if received.report.replica_stall is not None and not received.report.is_closed:
+        yield Problem(
+            kind="station_replica_stuck",
+            subject=subject,
+            message=f"The replica of station {received.station_id} on {part_type} does not follow "
+            f"the head; {received.report.replica_stall}",
+        )
     if received.report.needs_recalibration:
         yield Problem(
             kind="station_needs_recalibration",

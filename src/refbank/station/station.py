@@ -83,6 +83,7 @@ class Station:
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
         min_patch_count: int | None = None,
         max_threshold_increase: float = DEFAULT_MAX_THRESHOLD_INCREASE,
+        max_seconds_since_confirmation: float | None = None,
         adopt_cluster_id: str | None = None,
         clock: Callable[[], float] = time.time,
     ) -> None:
@@ -97,6 +98,8 @@ class Station:
         count of the smallest calibration part.
         A recalibration in the background raises the threshold by at most `max_threshold_increase`,
         as a share of its lowest value since `calibrate_threshold`.
+        No part passes on a version whose last confirmation as the head is unknown or older than
+        `max_seconds_since_confirmation`. By default, an outage never stops a running line.
         `adopt_cluster_id` moves the state to that cluster although it was not restored from the
         state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
@@ -108,6 +111,7 @@ class Station:
             "upload_vectors_per_hour": upload_vectors_per_hour,
             "retention_seconds": retention_seconds,
             "min_patch_count": min_patch_count,
+            "max_seconds_since_confirmation": max_seconds_since_confirmation,
         }.items():
             if value is not None and not 1 <= value < float("inf"):
                 raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
@@ -169,6 +173,7 @@ class Station:
                 calibrator=self._calibrator,
                 min_patch_count=min_patch_count,
                 request_report=self._reports.request_report,
+                max_seconds_since_confirmation=max_seconds_since_confirmation,
             )
             if self._paths.replica is not None:
                 self._paths.replica.start(self._inspector)
@@ -378,6 +383,7 @@ class Station:
             self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
         choice = self._paths.select_paths()
         threshold, rates = self._calibrator.threshold, self._outcomes.compute_rates()
+        stall = self._paths.get_status().describe_stall(time.monotonic())
         report = StationReport(
             session_id=session_id,
             version=None if floor is None else floor[0],
@@ -386,6 +392,7 @@ class Station:
             scoring=choice.paths[0],
             scoring_reason=choice.reason[:MAX_REASON_LENGTH],
             loaded_version=self._paths.get_status().version or None,
+            replica_stall=stall and stall[:MAX_REASON_LENGTH],
             is_closed=self._is_closed,
             threshold=None if threshold is None else threshold.calibration.threshold,
             recent_part_count=rates.part_count,

@@ -79,9 +79,9 @@ class ScoringCalls(BaseCalls):
             await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
 
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
-        """Return the last `time.monotonic` at which a quorum's head was seen at most at `version`.
+        """Return when a quorum's head was last seen at most at `version`.
 
-        Sends no request, and any thread may call it.
+        The clock is `read_uptime_seconds`. Sends no request, and any thread may call it.
         """
         confirmation = self._scorers[part_type].confirmation if part_type in self._scorers else None
         return confirmation[1] if confirmation and confirmation[0] <= version else None

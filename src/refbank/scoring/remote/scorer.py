@@ -22,6 +22,7 @@ from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.preconnection import connect_to_replicas
 from refbank.scoring.remote.reachability import Reachability
+from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
@@ -111,7 +112,7 @@ class RemoteScorer:
         self._route = msgspec.json.decode(body, type=Route)
         self._route_cluster_id = connection.cluster.cluster_id
         if self._route.has_quorum:
-            self.confirmation = (self._route.version, time.monotonic())
+            self.confirmation = (self._route.version, read_uptime_seconds())
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
         # Stations that start together must not refresh together.

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
+from refbank.protocol.messages import Problem
 from refbank.replication.memory import MemoryGuard
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import Catalog
@@ -22,6 +23,7 @@ _UNROUTED_SECONDS = 12.0  # the last part of that time, in which new routes omit
 _HANDOVER_OVERCOMMIT = 1.25  # of the memory budget, for assigned and surplus shards together
 _MIN_FAILURE_SECONDS = 5.0  # a shorter failure is not worth moving shards
 _FAILURE_EXPIRY_SECONDS = 30.0  # a node that no longer tries is then assigned shards again
+_MAX_LOAD_SECONDS = 900.0  # a longer load counts as stuck
 
 
 class LoadFailures:
@@ -38,11 +40,15 @@ class LoadFailures:
         is_expired = started_at - last > _FAILURE_EXPIRY_SECONDS
         self._intervals[name] = (started_at if is_expired else first, failed_at)
 
+    def list_failing_names(self, now: float, min_seconds: float) -> list[str]:
+        return [
+            name
+            for name, (first, last) in self._intervals.items()
+            if last - first > min_seconds and now - last < _FAILURE_EXPIRY_SECONDS
+        ]
+
     def is_persistent(self, now: float) -> bool:
-        return any(
-            last - first > _MIN_FAILURE_SECONDS and now - last < _FAILURE_EXPIRY_SECONDS
-            for first, last in self._intervals.values()
-        )
+        return bool(self.list_failing_names(now, _MIN_FAILURE_SECONDS))
 
 
 class ShardHost:
@@ -62,11 +68,20 @@ class ShardHost:
         self._surplus_since: dict[str, float] = {}
         self._assigned: dict[str, tuple[int, ...]] = {}
         self._loading: dict[str, set[int]] = {}  # the shards of each running update
+        self._loading_since: dict[str, float] = {}
         self._has_plan = self._lacks_memory = False
 
     @property
     def can_load(self) -> bool:
         return not self._load_failures.is_persistent(time.monotonic())
+
+    def list_problems(self) -> Iterator[Problem]:
+        now, node_id = time.monotonic(), self._peers.member.node_id
+        names = self._load_failures.list_failing_names(now, _MIN_FAILURE_SECONDS)
+        names += [n for n, since in self._loading_since.items() if now - since > _MAX_LOAD_SECONDS]
+        for name in dict.fromkeys(names):
+            message = f"Node {node_id} cannot load the head of {name}; its log has the cause."
+            yield Problem("node_replica_stuck", f"{name}/{node_id}", message)
 
     async def open_replica(self, name: str) -> BankReplica:
         archive = await self._archives.open_archive(name)
@@ -141,7 +156,7 @@ class ShardHost:
         )
 
     async def _follow_head(self, name: str) -> None:
-        started_at = time.monotonic()
+        started_at = self._loading_since[name] = time.monotonic()
         try:
             replica = await self.open_replica(name)
             await replica.follow_head(self._catalog.heads[name], self._loading[name])
@@ -151,7 +166,7 @@ class ShardHost:
             await asyncio.sleep(1.0)
             raise
         finally:
-            del self._loading[name]
+            del self._loading[name], self._loading_since[name]
 
     async def update_shards(self) -> None:
         own = self._peers.member

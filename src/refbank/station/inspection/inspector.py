@@ -20,11 +20,13 @@ from refbank.scoring.scorer import BankScorer
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.inspection.calibration import Calibrator, Threshold
 from refbank.station.inspection.floor import VersionFloor
+from refbank.station.inspection.freshness import check_freshness
 from refbank.station.inspection.part_shapes import check_grid_width
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
+from refbank.system.clock import read_uptime_seconds
 
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
@@ -63,6 +65,7 @@ class Inspector:
     calibrator: Calibrator
     min_patch_count: int | None
     request_report: Callable[[], None]
+    max_seconds_since_confirmation: float | None = None
 
     def inspect_part(
         self,
@@ -131,6 +134,8 @@ class Inspector:
             verdict = self._apply_threshold(
                 verdict, threshold, bank.limit_timeout(options), part.shape
             )
+        required_version = self.paths.get_status().required_version
+        verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
         if self.floor.advance_version(result.version, result.digest):
             return verdict
         return None
@@ -141,7 +146,7 @@ class Inspector:
         else:
             client = self.bank.client
             confirmed_at = client.get_confirmation_time(self.bank.part_type, result.version)
-        return None if confirmed_at is None else time.monotonic() - confirmed_at
+        return None if confirmed_at is None else read_uptime_seconds() - confirmed_at
 
     def _apply_threshold(
         self, verdict: Verdict, threshold: Threshold, bank: PartTypeClient, shape: tuple[int, ...]

@@ -43,9 +43,11 @@ from refbank.replication.threads import run_at_low_priority
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.search import KernelCheckError, compile_kernels, prepare_indexes
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.status import ReplicaStatus
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.storage.blobs import BlobStore
+from refbank.system.clock import read_uptime_seconds
 from refbank.system.files import create_directory
 from refbank.system.memory import read_available_memory_bytes, release_free_memory
 
@@ -77,6 +79,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str | None
     part_type: PartType
     confirmed_at: dict[str, float]  # Unix seconds, by manifest digest
+    retraction_known_at: dict[int, float] = {}  # Unix seconds, as RetractionTimes
 
 
 class StationReplica:
@@ -104,13 +107,20 @@ class StationReplica:
         self._record = read_state_file(self._record_path, _Record)
         self.has_stored_version = self.is_loading_from_disk = self._record is not None
         self._served: Manifest | None = None  # loaded or not
+        self._is_reading_head = False
         self._recorded_at = self._scrubbed_at = time.monotonic()
-        offset_seconds = time.monotonic() - time.time()
+        offset_seconds = read_uptime_seconds() - time.time()
         stored_times = self._record.confirmed_at if self._record else {}
         self._confirmed_at = {
             digest: seconds + offset_seconds
             for digest, seconds in stored_times.items()
             if seconds <= time.time()  # A PC without a battery starts with an early clock.
+        }
+        self._retraction_times = {
+            version: seconds + offset_seconds if seconds <= time.time() else -1e9
+            for version, seconds in (
+                self._record.retraction_known_at if self._record else {}
+            ).items()
         }
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
         self._changed, self._update_lock = threading.Condition(), asyncio.Lock()
@@ -144,6 +154,8 @@ class StationReplica:
 
     def get_status(self) -> ReplicaStatus:
         status = self._status
+        if required := find_required_version(self._retraction_times, read_uptime_seconds()):
+            status = dataclasses.replace(status, required_version=required)
         return status if self.get_scorer() else dataclasses.replace(status, version=0)
 
     def get_manifest(self) -> Manifest | None:
@@ -152,10 +164,11 @@ class StationReplica:
 
     def confirm_head(self, digest: str, confirmed_at: float) -> None:
         """Record that the station has read this head from a quorum by itself."""
+        confirmed_at += read_uptime_seconds() - time.monotonic()
         self._loop.call_soon_threadsafe(self._record_confirmation, digest, confirmed_at)
 
     def get_confirmation_time(self, digest: str) -> float | None:
-        """Return when a quorum last had `digest` as its head, by `time.monotonic`."""
+        """Return when a quorum last had `digest` as its head, by `read_uptime_seconds`."""
         return self._confirmed_at.get(digest)
 
     def wait_for_version(
@@ -199,7 +212,23 @@ class StationReplica:
             self._set_status(error=error.with_traceback(None))
         self.is_loading_from_disk = False
         await asyncio.shield(self._listener)
-        await gather_or_cancel([self._follow_heads(), self._unload_periodically()])
+        tasks = [self._follow_heads(), self._watch_retractions(), self._unload_periodically()]
+        await gather_or_cancel(tasks)
+
+    async def _watch_retractions(self) -> None:
+        """Read the head while an update, which may hang, keeps `_follow_head` from doing so."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if not self._is_reading_head:
+                with contextlib.suppress(RefbankError):
+                    notice = await self._source.wait_for_head(None, 0.0)
+                    if self._record and self._record.cluster_id == get_cluster_id(notice.cluster):
+                        self._record_retraction(notice)
+
+    def _record_retraction(self, notice: HeadNotice) -> None:
+        stored_version = self._served.version if self._served else 0
+        version, now = self._status.version or stored_version, read_uptime_seconds()
+        self._retraction_times = add_notice(self._retraction_times, notice, version, now)
 
     async def _follow_heads(self) -> None:
         while True:
@@ -259,6 +288,7 @@ class StationReplica:
     async def _discard_versions(self) -> None:
         """The blobs stay for now: each is named after its content, so it may be of use again."""
         self._scorer = self._served = None
+        self._retraction_times = {}
         had_version = self._status.version > 0
         self._set_status(version=0, head_version=None, behind_since=None)
         await self._subscriber.discard_versions()
@@ -305,11 +335,15 @@ class StationReplica:
             await self._discard_versions()
             record = None
         if notice.age_seconds is not None:
-            self._record_confirmation(notice.digest, time.monotonic() - notice.age_seconds)
+            self._record_confirmation(notice.digest, read_uptime_seconds() - notice.age_seconds)
+        self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
             record = _Record(cluster_id=cluster_id, part_type=notice.part_type, confirmed_at={})
             await asyncio.to_thread(write_state_file, self._record_path, record)
             self._record = record
+        if self._retraction_times.keys() - record.retraction_known_at.keys():
+            with contextlib.suppress(OSError):  # A restart must not extend the time limit.
+                await asyncio.to_thread(self._write_record)
 
     def _record_confirmation(self, digest: str, confirmed_at: float) -> None:
         """Keep the times of the versions in use and of the latest few heads."""
@@ -322,17 +356,26 @@ class StationReplica:
 
     def _write_record(self) -> None:
         if self._record is not None:
-            offset_seconds = time.time() - time.monotonic()
+            offset_seconds = time.time() - read_uptime_seconds()
             times = {d: seconds + offset_seconds for d, seconds in self._confirmed_at.items()}
-            record = msgspec.structs.replace(self._record, confirmed_at=times)
+            known_at = {
+                v: seconds + offset_seconds for v, seconds in self._retraction_times.items()
+            }
+            record = msgspec.structs.replace(
+                self._record, confirmed_at=times, retraction_known_at=known_at
+            )
             write_state_file(self._record_path, record)
+            self._record = record
 
     async def _follow_head(self) -> None:
+        self._is_reading_head = True
         try:
             notice = await self._read_head()
         except Exception:
             self._set_status(failing_since=None)  # The cluster is no better than the replica.
             raise
+        finally:
+            self._is_reading_head = False
         try:
             await asyncio.to_thread(create_directory, self._blobs.directory)  # if it was deleted
             await self._adopt_notice(notice)

@@ -10,6 +10,7 @@ ScoringPath = Literal["local", "cluster"]
 
 # A replica whose updates fail for this long, although nodes answer, may hide a retraction.
 MAX_FAILING_SECONDS = 60.0
+MAX_LOADING_SECONDS = 900.0  # an update that takes longer without an error counts as stuck
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +23,22 @@ class ReplicaStatus:
     error: Exception | None = None  # of the last attempt to follow the head
     is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
     failing_since: float | None = None  # nodes announce a version that cannot be loaded
+    required_version: int = 0  # no part passes on a lower one, which lacks an overdue retraction
+
+    def has_failed(self, now: float) -> bool:
+        """Return whether updates fail persistently, although nodes answer."""
+        since = self.failing_since
+        return since is not None and (self.is_blocked or now - since > MAX_FAILING_SECONDS)
+
+    def describe_stall(self, now: float) -> str | None:
+        """Return why the replica is stuck below the head, or None if it is not."""
+        prefix = f"it has version={self.version} and cannot load version={self.head_version}"
+        if self.has_failed(now):
+            return f"{prefix}: {self.describe_lag(0)}"
+        seconds = 0.0 if self.behind_since is None else now - self.behind_since
+        if self.version < (self.head_version or 0) and seconds > MAX_LOADING_SECONDS:
+            return f"{prefix}: the update has run for {seconds:.0f} s"
+        return None
 
     def describe_lag(self, floor_version: int) -> str:
         if self.error is not None:
@@ -47,9 +64,12 @@ def select_paths(
     if status.version < max(floor_version, 1):
         paths: tuple[ScoringPath, ...] = ("local",) if mode == "local" else ("cluster", "local")
         return PathChoice(paths, status.describe_lag(floor_version))
+    if status.version < status.required_version:
+        reason = f"the replica lacks the retraction of version={status.required_version}"
+        return PathChoice(("local",) if mode == "local" else ("cluster", "local"), reason)
     if status.failing_since is None:
         return PathChoice(("local",), "the replica is loaded")
     reason = f"the replica cannot load version={status.head_version}: {status.describe_lag(0)}"
-    if mode == "auto" and (status.is_blocked or now - status.failing_since > MAX_FAILING_SECONDS):
+    if mode == "auto" and status.has_failed(now):
         return PathChoice(("cluster", "local"), reason)
     return PathChoice(("local",), reason)

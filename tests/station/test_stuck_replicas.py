@@ -1,0 +1,162 @@
+"""A replica that cannot follow the head is reported, and passes nothing that was retracted."""
+
+import asyncio
+import errno
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from refbank import errors
+from refbank.replication.source import HeadNotice
+from refbank.station.replica import replica as replica_module
+from refbank.station.replica.retractions import add_notice, find_required_version
+from refbank.station.replica.source import ClientSource
+from refbank.station.replica.status import ReplicaStatus
+
+
+@pytest.fixture
+def suspend(monkeypatch):
+    """Advances the clocks that count a suspend. `time.monotonic` does not."""
+    state, read_clock = SimpleNamespace(seconds=0.0), time.clock_gettime
+    monkeypatch.setattr(time, "time", lambda: read_clock(time.CLOCK_REALTIME) + state.seconds)
+    monkeypatch.setattr(time, "clock_gettime", lambda clock: read_clock(clock) + state.seconds)
+    return state
+
+
+@pytest.fixture
+def downloads(monkeypatch):
+    """The stations' downloads fail or hang while `fault` says so."""
+    state, fetch_blobs = SimpleNamespace(fault=None), ClientSource.fetch_blobs
+
+    async def fetch_with_fault(source, *arguments):
+        if state.fault == "full":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        while state.fault == "hung":
+            await asyncio.sleep(0.05)
+        await fetch_blobs(source, *arguments)
+
+    monkeypatch.setattr(ClientSource, "fetch_blobs", fetch_with_fault)
+    monkeypatch.setattr(replica_module, "_BLOCKED_RETRY_SECONDS", 0.2)
+    monkeypatch.setattr(replica_module, "_POLL_SECONDS", 0.2)
+    return state
+
+
+def open_with_approved_defect(line, **options):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(300))
+    part = line.export_bank()[:20]
+    part[0, :2] += 0.5 + (part[0, :2] < 0.7)
+    receipt = line.client.submit_contribution(
+        line.part_type, part[:1], station_id="other", sequence=1, skip_review=True
+    )
+    line.client.wait_until_published(receipt, 300)
+    station = line.open_station(**options)
+    station.wait_until_ready()
+    station.calibrate_threshold([line.sample_patches(20) for _ in range(19)], 0.05)
+    assert station.inspect_part(part).outcome == "pass"
+    return station, part, receipt
+
+
+def wait_for_notice(line, station, version):
+    line.wait_until(lambda: version in station._paths.replica._retraction_times)
+
+
+@pytest.mark.parametrize(
+    ("scoring", "fault", "expected"),
+    [
+        ("local", "full", "not_inspected"),
+        ("local", "hung", "not_inspected"),
+        ("auto", "hung", "fail"),
+    ],
+)
+def test_retracted_defect_stops_passing_after_15_minutes(
+    line, downloads, suspend, scoring, fault, expected
+):
+    station, part, receipt = open_with_approved_defect(line, scoring=scoring)
+    with station:
+        downloads.fault = fault
+        line.publish_vectors(line.sample_patches(10))
+        suspend.seconds += 1000
+        assert station.inspect_part(part).outcome == "pass"  # This lag hides no retraction.
+        wait_for_notice(line, station, line.retract_contribution(receipt))
+        assert station.inspect_part(part).outcome == "pass"
+        suspend.seconds += 900
+        assert station.inspect_part(part).outcome == expected
+        assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
+        downloads.fault = None
+        line.wait_until(lambda: station.get_state().replica_version == line.get_head().version)
+        assert station.inspect_part(part).outcome == "fail"
+        assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
+
+
+def test_time_limit_outlasts_a_restart(line, downloads, suspend):
+    station, _, receipt = open_with_approved_defect(line, scoring="local")
+    with station:
+        downloads.fault = "full"
+        wait_for_notice(line, station, version := line.retract_contribution(receipt))
+    suspend.seconds += 900
+    with line.open_station(scoring="local") as station:
+        assert station._paths.get_status().required_version == version
+
+
+def test_stuck_replica_is_a_problem_without_any_retraction(line, downloads):
+    station, _, _ = open_with_approved_defect(line, scoring="auto")
+    with station:
+        downloads.fault = "full"
+        line.publish_vectors(line.sample_patches(10))
+        line.wait_until(lambda: "station_replica_stuck" in line.list_problem_kinds())
+        downloads.fault = None
+        line.wait_until(lambda: "station_replica_stuck" not in line.list_problem_kinds())
+
+
+def test_update_without_an_error_is_stuck_after_15_minutes():
+    status = ReplicaStatus(version=1, head_version=2, behind_since=0.0)
+    assert status.describe_stall(899.0) is None
+    assert "901 s" in status.describe_stall(901.0)
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_confirmation_age_counts_a_suspend_and_can_stop_the_line(
+    line, suspend, monkeypatch, scoring
+):
+    async def fail_request(*_):
+        raise errors.UnavailableError("the test blocks the request")
+
+    options = {"scoring": scoring, "max_seconds_since_confirmation": 3600}
+    station, part, _ = open_with_approved_defect(line, **options)
+    with station:
+        with monkeypatch.context() as patch:
+            patch.setattr(ClientSource, "wait_for_head", fail_request)
+            suspend.seconds += 86_400
+            verdict = station.inspect_part(part)
+        assert verdict.seconds_since_confirmation >= 86_400
+        assert verdict.outcome == "not_inspected"
+        assert "max_seconds_since_confirmation=3600" in verdict.reason
+        line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+
+
+def create_notice(version, retracted_version):
+    return HeadNotice(
+        part_type=None,
+        version=version,
+        digest="",
+        cluster=None,
+        age_seconds=0.0,
+        retracted_version=retracted_version,
+    )
+
+
+def test_later_retractions_do_not_extend_the_time_limit():
+    times = add_notice({}, create_notice(5, 5), 4, 0.0)
+    times = add_notice(times, create_notice(7, 6), 4, 600.0)
+    times = add_notice(times, create_notice(4, 0), 4, 700.0)  # from a lagging node
+    assert [find_required_version(times, now) for now in (899.0, 900.0, 1500.0)] == [0, 5, 6]
+    assert add_notice(times, create_notice(7, 6), 5, 800.0) == {6: 600.0}
+
+
+def test_head_of_the_previous_release_counts_as_a_retraction_until_one_is_named():
+    times = add_notice({}, create_notice(7, None), 4, 0.0)
+    assert find_required_version(times, 900.0) == 7
+    assert add_notice(times, create_notice(8, 5), 4, 100.0) == {5: 0.0}
+    assert add_notice(times, create_notice(8, 3), 4, 100.0) == {}

@@ -273,12 +273,16 @@ ERROR_TYPES = (
 
 
 class DocumentBuilder:
-    def __init__(self) -> None:
+    def __init__(self, parameter_descriptions: dict[str, str]) -> None:
+        self._descriptions = parameter_descriptions
         self.schemas: dict[str, Any] = {}
 
     def create_schema(self, message_type: Any) -> dict[str, Any]:
         (schema,), components = msgspec.json.schema_components(
-            [message_type], ref_template="#/components/schemas/{name}"
+            [message_type],
+            ref_template="#/components/schemas/{name}",
+            # For NumPy arrays, in which NaN becomes null.
+            schema_hook=lambda _: {"type": "array", "items": {"type": ["number", "null"]}},
         )
         self.schemas |= components
         return schema
@@ -308,8 +312,8 @@ class DocumentBuilder:
             if not field.required and field.default is not None:
                 schema["default"] = field.default
             parameter = {"name": field.name, "in": "query", "required": field.required}
-            if field.name in PARAMETER_DESCRIPTIONS:
-                parameter["description"] = PARAMETER_DESCRIPTIONS[field.name]
+            if field.name in self._descriptions:
+                parameter["description"] = self._descriptions[field.name]
             parameters.append({**parameter, "schema": schema})
         return parameters
 
@@ -335,12 +339,25 @@ class DocumentBuilder:
             "responses": {**responses, "default": {"$ref": "#/components/responses/Error"}},
         }
         if operation.body is not None:
-            result["requestBody"] = {
-                "description": f"At most {endpoint.max_body_bytes} bytes.",
-                "required": True,
-                "content": self.create_content(operation.body),
-            }
+            body = self.create_request_body(endpoint.max_body_bytes, operation.body)
+            result["requestBody"] = body
         return result
+
+    def create_request_body(self, max_bytes: int, body_types: Any) -> dict[str, Any]:
+        content = self.create_content(body_types)
+        return {"description": f"At most {max_bytes} bytes.", "required": True, "content": content}
+
+
+def create_components(builder: DocumentBuilder) -> dict[str, Any]:
+    error_response = {
+        "description": "\n".join(f"- {e.http_status} `{e.code}`: {e.__doc__}" for e in ERROR_TYPES),
+        "content": builder.create_content(messages.ErrorResponse),
+    }
+    return {
+        "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        "responses": {"Error": error_response},
+        "schemas": dict(sorted(builder.schemas.items())),
+    }
 
 
 def list_public_endpoints() -> list[Endpoint]:
@@ -353,7 +370,7 @@ def list_public_endpoints() -> list[Endpoint]:
 
 
 def create_document() -> dict[str, Any]:
-    builder = DocumentBuilder()
+    builder = DocumentBuilder(PARAMETER_DESCRIPTIONS)
     health = {
         "operationId": "get_health",
         "summary": "Succeed if this node is ready.",
@@ -367,10 +384,6 @@ def create_document() -> dict[str, Any]:
     for endpoint in list_public_endpoints():
         operations = paths.setdefault(endpoint.path, {})
         operations[endpoint.method.lower()] = builder.create_operation(endpoint)
-    error_response = {
-        "description": "\n".join(f"- {e.http_status} `{e.code}`: {e.__doc__}" for e in ERROR_TYPES),
-        "content": builder.create_content(messages.ErrorResponse),
-    }
     return {
         "openapi": "3.1.0",
         "info": {
@@ -387,11 +400,7 @@ def create_document() -> dict[str, Any]:
         ],
         "security": [{"token": []}],
         "paths": paths,
-        "components": {
-            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
-            "responses": {"Error": error_response},
-            "schemas": dict(sorted(builder.schemas.items())),
-        },
+        "components": create_components(builder),
     }
 
 

@@ -18,6 +18,7 @@ COMMANDS = {
     "cluster": ("cluster:application", "Start a local cluster, or configure separate machines."),
     "node": ("node:run_node_command", "Run one node."),
     "part-type": ("part_type:application", "Create, list and configure part types."),
+    "station": ("station:application", "Serve a station over HTTP, and explain its verdicts."),
     "contribute": ("contribute:contribute_file", "Upload a .npy file of normal vectors."),
     "score": ("score:score_file", "Score the patches in a .npy file."),
     "status": ("status:print_status", "Show the nodes and part types."),

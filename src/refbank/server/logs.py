@@ -12,15 +12,15 @@ from aiohttp.http import HttpProcessingError
 class JsonFormatter(logging.Formatter):
     """A record's `extra={"fields": ...}`, a dict or a struct, becomes top-level keys."""
 
-    def __init__(self, node_id: str) -> None:
+    def __init__(self, source_id: str, source_key: str = "node_id") -> None:
         super().__init__()
-        self._node_id = node_id
+        self._source = {source_key: source_id}
 
     def format(self, record: logging.LogRecord) -> str:
         entry = {
             "time": datetime.fromtimestamp(record.created, UTC),
             "level": record.levelname.lower(),
-            "node_id": self._node_id,
+            **self._source,
             "message": record.getMessage(),
             **msgspec.to_builtins(getattr(record, "fields", {})),
         }
@@ -32,8 +32,8 @@ class JsonFormatter(logging.Formatter):
         return msgspec.json.encode(entry).decode()
 
 
-def configure_logging(node_id: str) -> None:
+def configure_logging(source_id: str, source_key: str = "node_id") -> None:
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter(node_id))
+    handler.setFormatter(JsonFormatter(source_id, source_key))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("refbank").setLevel(logging.INFO)

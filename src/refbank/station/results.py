@@ -63,6 +63,8 @@ class StationState:
     has_shared_id: bool  # another PC uses this station ID
     cluster_id: str | None  # of the cluster that the state directory belongs to
     last_sync_error: str | None
+    audit_error: str | None  # why verdicts wait in memory instead of being stored
+    unaudited_verdict_count: int  # dropped since the start, because too many were waiting
     scoring: ScoringPath  # where the next part is scored
     scoring_reason: str
     replica_version: int | None  # the loaded one

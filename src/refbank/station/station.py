@@ -25,10 +25,13 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
 from refbank.protocol.stations import MAX_REASON_LENGTH, ReceivedReport, StationReport
 from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
+from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
+from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
@@ -79,6 +82,7 @@ class Station:
         scoring: ScoringMode = "auto",
         thread_count: int | None = None,
         disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
+        audit_budget_bytes: int = DEFAULT_AUDIT_BUDGET_BYTES,
         upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
         min_patch_count: int | None = None,
@@ -93,6 +97,7 @@ class Station:
         "auto" for the replica whenever this credential and PC can hold it and it is loaded.
         `thread_count` threads search the replica, and as many select a summary; by default one
         for each core, and at most 4.
+        `audit_budget_bytes` bounds the stored verdicts, of which the oldest are evicted.
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
         count of the smallest calibration part.
@@ -142,6 +147,8 @@ class Station:
             self._database = stack.enter_context(
                 open_state_directory(directory, part_type, station_id, extractor_id)
             )
+            self._audit = AuditTrail(directory, part_type, audit_budget_bytes)
+            stack.callback(self._audit.close)
             self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
             properties = self._database.read_properties()
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
@@ -350,6 +357,7 @@ class Station:
         self,
         patches: ArrayLike,
         *,
+        part_id: str | None = None,
         top_count: int | None = None,
         above_threshold_only: bool = False,
         timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
@@ -359,9 +367,12 @@ class Station:
         With `top_count`, only that many of the largest distances are computed and the others
         are NaN. The score and the outcome are the same. With `above_threshold_only`, only the
         distances above the threshold are computed, so a part that passes has the score None.
+        The verdict is stored in the audit trail, under `part_id`.
         """
+        valid_part_id = None
         try:
             self._check_open()
+            valid_part_id = validate_part_id(part_id)
             part = convert_to_part(patches, "patches")
             verdict = self._inspector.inspect_part(
                 part, top_count, above_threshold_only, timeout_seconds
@@ -371,7 +382,14 @@ class Station:
                 logger.exception("the inspection failed")
             verdict = Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
         self._outcomes.add_outcome(verdict.outcome)
+        cluster_id = get_cluster_id(self._binding.identity)
+        self._audit.add_record(create_record(verdict, valid_part_id, self._clock(), cluster_id))
         return verdict
+
+    def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:
+        """Return the stored verdicts of `part_id`, or of all parts, newest first."""
+        self._check_open()
+        return self._audit.list_records(part_id, limit)
 
     def _needs_recalibration(self) -> bool:
         threshold = self._calibrator.threshold
@@ -449,6 +467,8 @@ class Station:
                 has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
                 cluster_id=None if cluster is None else cluster.cluster_id,
                 last_sync_error=None if error is None else str(error),
+                audit_error=self._audit.error,
+                unaudited_verdict_count=self._audit.dropped_count,
                 scoring=choice.paths[0],
                 scoring_reason=choice.reason,
                 replica_version=replica.version or None,

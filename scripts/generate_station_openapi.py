@@ -1,0 +1,81 @@
+"""Writes src/refbank/station/service/openapi.json. Run it after changing a Station's results."""
+
+import json
+import typing
+from pathlib import Path
+from typing import Any
+
+from aiohttp import web
+from generate_openapi import Content, DocumentBuilder, create_components
+
+from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation
+from refbank.station.service.bodies import MAX_SPOOLED_BYTES, MULTIPART_TYPE
+from refbank.station.service.config import DEFAULT_PORT
+
+OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/station/service/openapi.json"
+ENCODING = "a .npy array, or raw floats with the parameter shape"
+BODIES = {
+    "patches": (MAX_BODY_BYTES, Content(f"One part, (N, C) or (H, W, C): {ENCODING}.")),
+    "parts": (
+        MAX_SPOOLED_BYTES,
+        (
+            Content(f"One array whose first axis counts the parts: {ENCODING}."),
+            Content(f"One field for each part: {ENCODING}.", MULTIPART_TYPE),
+        ),
+    ),
+}
+PARAMETER_DESCRIPTIONS = {
+    "shape": "Of a body of raw little-endian floats in row-major order, such as 28,28,256.",
+    "dtype": "Of a body of raw floats.",
+    "part_id": "The part's ID in the audit trail.",
+    "top_count": "Compute only this many of the largest distances. The outcome is the same.",
+    "above_threshold_only": "Compute only the distances above the threshold. The outcome is the "
+    "same, and a part that passes has the score null.",
+    "include_distances": "Return distances and vector_ids, which are otherwise null.",
+}
+
+
+def create_operation(builder: DocumentBuilder, operation: Operation) -> dict[str, Any]:
+    types = typing.get_type_hints(operation.handler)
+    response = types["return"]
+    if response is web.Response:
+        response = Content("Prometheus text.", "text/plain")
+    parameters = builder.create_parameters("", types["query"])
+    for parameter in parameters:
+        if f"{{{parameter['name']}}}" in operation.path:
+            parameter["in"] = "path"
+    result = {
+        "operationId": operation.handler.__name__,
+        "summary": operation.handler.__doc__,
+        "parameters": parameters,
+        "responses": {
+            "200": {"description": "Success.", "content": builder.create_content(response)},
+            "default": {"$ref": "#/components/responses/Error"},
+        },
+    }
+    if operation.body is not None:
+        result["requestBody"] = builder.create_request_body(*BODIES[operation.body])
+    return result
+
+
+def create_document() -> dict[str, Any]:
+    builder, paths = DocumentBuilder(PARAMETER_DESCRIPTIONS), {}
+    for operation in OPERATIONS:
+        item = paths.setdefault(operation.path, {})
+        item[operation.method.lower()] = create_operation(builder, operation)
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "refbank station",
+            "version": "1",
+            "description": "The API of `refbank station serve`. Times are Unix seconds.",
+        },
+        "servers": [{"url": f"http://127.0.0.1:{DEFAULT_PORT}"}],
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": create_components(builder),
+    }
+
+
+if __name__ == "__main__":
+    OUTPUT_PATH.write_text(json.dumps(create_document(), indent=1) + "\n")

@@ -1,0 +1,104 @@
+"""`refbank station`."""
+
+from __future__ import annotations
+
+import contextlib
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from refbank.cli.options import JsonOption
+from refbank.cli.output import format_time, format_value, print_fields, print_json
+from refbank.client.sync_client import Client
+from refbank.errors import InvalidInputError, NotFoundError
+from refbank.server.logs import configure_logging
+from refbank.station.audit.explanation import Explanation, explain_verdict
+from refbank.station.audit.records import validate_part_id
+from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
+from refbank.station.service.config import read_service_config
+from refbank.station.service.main import run_service
+
+application = typer.Typer()
+
+DEFAULT_STATION_CONFIG = Path("station.toml")
+StationConfigOption = Annotated[
+    Path,
+    typer.Option("--config", "-c", envvar="REFBANK_STATION_CONFIG", help="The station.toml file."),
+]
+
+
+@application.command("serve")
+def serve_station(config: StationConfigOption = DEFAULT_STATION_CONFIG) -> None:
+    """Run a Station behind a local HTTP API, with its own sync, until SIGTERM or SIGINT."""
+    service_config = read_service_config(config)
+    configure_logging(service_config.station_id, "station_id")
+    run_service(service_config)
+
+
+def _print_explanation(explanation: Explanation) -> None:
+    record = explanation.verdict
+    fields: dict[str, object] = {
+        "Part": record.part_id,
+        "Inspected": format_time(record.inspected_at),
+        "Outcome": record.outcome,
+        "Score": record.score,
+        "Threshold": record.threshold,
+        "Threshold capped": record.needs_recalibration,
+        "Version": record.version,
+        "Scored on": record.scoring,
+        "Worst patch": record.worst_patch_index,
+        "Nearest row": record.nearest_vector_id,
+    }
+    if (contribution := explanation.contribution) is not None:
+        fields |= {
+            "Row's station": contribution.receipt.station_id,
+            "Row's contribution": contribution.receipt.contribution_id,
+            "Row acknowledged": format_time(contribution.receipt.acknowledged_at),
+            "Row retracted": contribution.retraction and contribution.retraction.reason,
+        }
+    elif explanation.trace_error is not None:
+        fields["Row's origin"] = f"unknown: {explanation.trace_error}"
+    print(format_value(explanation.summary))
+    print_fields(fields)
+
+
+@application.command("explain")
+def explain_part(
+    part_id: Annotated[str, typer.Argument(help="The part_id that the inspection was given.")],
+    config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    state_directory: Annotated[
+        Path | None, typer.Option(help="A Station's state directory, in place of --config.")
+    ] = None,
+    client_config: Annotated[
+        Path | None,
+        typer.Option(envvar="REFBANK_CONFIG", help="With --state-directory: to trace the row."),
+    ] = None,
+    limit: Annotated[int, typer.Option(min=1, help="Most verdicts to show, newest first.")] = 10,
+    as_json: JsonOption = False,
+) -> None:
+    """Show why a part passed or failed, and who contributed the row that decided it.
+
+    The station may be running.
+    """
+    if state_directory is None:
+        service_config = read_service_config(config)
+        state_directory = service_config.state_directory
+        client_config = service_config.client_config
+    if not state_directory.is_dir():
+        raise InvalidInputError(f"state_directory={state_directory} is not a directory")
+    path = state_directory / AUDIT_FILE_NAME
+    records, part_type = read_records(path, validate_part_id(part_id), limit), read_part_type(path)
+    if not records or part_type is None:
+        oldest = read_records(path, None, 1, newest_first=False)
+        extent = f"starts at {format_time(oldest[0].inspected_at)}" if oldest else "is empty"
+        raise NotFoundError(f"{path} has no verdict for part_id={part_id!r}; the trail {extent}")
+    with Client.from_config(client_config) if client_config else contextlib.nullcontext() as client:
+        explanations = [explain_verdict(client, part_type, record) for record in records]
+    if as_json:
+        print_json(explanations)
+        return
+    for index, explanation in enumerate(explanations):
+        if index:
+            print()
+        _print_explanation(explanation)

@@ -1,0 +1,1 @@
+"""The audit trail: a stored record of each verdict, and its explanation."""

@@ -1,0 +1,71 @@
+"""What the audit trail stores of a verdict."""
+
+from __future__ import annotations
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from refbank.errors import InvalidInputError
+from refbank.station.replica.status import ScoringPath
+from refbank.station.results import Verdict
+
+MAX_PART_ID_LENGTH = 256
+_MAX_REASON_LENGTH = 1000
+
+
+class VerdictRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """A stored verdict. The fields that it shares with `Verdict` mean the same."""
+
+    part_id: str | None = None
+    inspected_at: float  # Unix seconds, by the station's clock
+    outcome: Literal["pass", "fail", "not_inspected"]
+    reason: str | None = None
+    score: float | None = None
+    threshold: float | None = None
+    version: int | None = None
+    calibration_version: int | None = None
+    needs_recalibration: bool = False
+    scoring: ScoringPath | None = None
+    seconds_since_confirmation: float | None = None
+    patch_count: int | None = None
+    worst_patch_index: int | None = None  # row-major; its distance is `score`
+    nearest_vector_id: int | None = None  # the bank row that is nearest to that patch
+    cluster_id: str | None = None  # that numbered `version`
+
+
+def validate_part_id(part_id: object) -> str | None:
+    is_text = isinstance(part_id, str) and 1 <= len(part_id) <= MAX_PART_ID_LENGTH
+    if part_id is not None and not (is_text and str(part_id).isprintable()):
+        raise InvalidInputError(
+            f"part_id={part_id!r:.300}; expected a str of 1 to {MAX_PART_ID_LENGTH} printable "
+            "characters, without a line break"
+        )
+    return None if part_id is None else str(part_id)
+
+
+def create_record(
+    verdict: Verdict, part_id: str | None, inspected_at: float, cluster_id: str | None
+) -> VerdictRecord:
+    distances, index, vector_id = verdict.distances, None, None
+    if distances is not None and verdict.vector_ids is not None and verdict.score is not None:
+        index = int(np.argmax(distances == verdict.score))
+        vector_id = int(verdict.vector_ids[index])
+    return VerdictRecord(
+        part_id=part_id,
+        inspected_at=float(inspected_at),
+        outcome=verdict.outcome,
+        reason=verdict.reason and verdict.reason[:_MAX_REASON_LENGTH],
+        score=verdict.score,
+        threshold=verdict.threshold,
+        version=verdict.version,
+        calibration_version=verdict.calibration_version,
+        needs_recalibration=verdict.needs_recalibration,
+        scoring=verdict.scoring,
+        seconds_since_confirmation=verdict.seconds_since_confirmation,
+        patch_count=None if distances is None else len(distances),
+        worst_patch_index=index,
+        nearest_vector_id=vector_id,
+        cluster_id=cluster_id,
+    )

@@ -1,0 +1,122 @@
+"""Stores verdicts on a thread of its own, so that a slow or full disk never delays a part."""
+
+from __future__ import annotations
+
+import collections
+import itertools
+import logging
+import sqlite3
+import threading
+import time
+from pathlib import Path
+
+from refbank.errors import InvalidInputError
+from refbank.station.audit.records import VerdictRecord, validate_part_id
+from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter, read_records
+
+DEFAULT_AUDIT_BUDGET_BYTES = 2 * 2**30
+_MAX_QUEUED_COUNT = 100_000  # 14 hours at 2 parts a second
+_TRANSACTION_RECORD_COUNT = 32  # bounds the pages that one transaction adds to the log
+_RETRY_DELAY_SECONDS = 1.0
+_FLUSH_TIMEOUT_SECONDS = 10.0
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+logger = logging.getLogger(__name__)
+
+
+class AuditTrail:
+    """Thread-safe. While the disk fails, records wait in a bounded queue."""
+
+    def __init__(self, directory: Path, part_type: str, budget_bytes: int) -> None:
+        if not MIN_BUDGET_BYTES <= budget_bytes < 2**62:
+            raise InvalidInputError(
+                f"audit_budget_bytes={budget_bytes}; expected at least {MIN_BUDGET_BYTES}"
+            )
+        self._path, self._part_type = directory / AUDIT_FILE_NAME, part_type
+        self._budget_bytes = int(budget_bytes)
+        self._writer: AuditWriter | None = None
+        self._queue: collections.deque[VerdictRecord] = collections.deque()
+        self._changed, self._is_stopping = threading.Condition(), False
+        self._stored_count = 0
+        self.dropped_count = 0  # records that found the queue full
+        self.error: str | None = None  # why the last write failed
+        self._thread = threading.Thread(target=self._run_loop, name="refbank-audit", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        """Store the queued records, unless the disk fails."""
+        with self._changed:
+            self._is_stopping = True
+            self._changed.notify_all()
+        self._thread.join()
+
+    def add_record(self, record: VerdictRecord) -> None:
+        """Never waits for the disk."""
+        with self._changed:
+            if len(self._queue) < _MAX_QUEUED_COUNT:
+                self._queue.append(record)
+                self._changed.notify_all()
+            else:
+                self.dropped_count += 1
+
+    def list_records(self, part_id: str | None, limit: int) -> list[VerdictRecord]:
+        """Return the newest records first, after a wait for those that are queued."""
+        if limit < 1:
+            raise InvalidInputError(f"limit={limit}; expected at least 1")
+        with self._changed:
+            expected_count = self._stored_count + len(self._queue)
+            self._changed.wait_for(
+                lambda: self._stored_count >= expected_count or self.error, _FLUSH_TIMEOUT_SECONDS
+            )
+        return read_records(self._path, validate_part_id(part_id), limit)
+
+    def _close_writer(self) -> None:
+        if self._writer is not None:
+            self._writer.close()
+            self._writer = None
+
+    def _rename_corrupt_files(self) -> None:
+        """Keep them for a repair by hand. The next write starts a new file."""
+        target = self._path.with_name(f"audit-corrupt-{time.time_ns()}.sqlite")
+        for suffix in ("-wal", "-shm", ""):
+            if (path := Path(f"{self._path}{suffix}")).exists():
+                path.replace(f"{target}{suffix}")
+        logger.error("%s was corrupt, and is now %s", self._path, target.name)
+
+    def _write_records(self, records: list[VerdictRecord]) -> None:
+        try:
+            if self._writer is None:
+                self._writer = AuditWriter(self._path, self._part_type, self._budget_bytes)
+            self._writer.append_records(records)
+        except sqlite3.Error as error:
+            self._close_writer()
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
+                self._rename_corrupt_files()
+            raise
+
+    def _run_loop(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._queue or self._is_stopping)
+                records = list(itertools.islice(self._queue, _TRANSACTION_RECORD_COUNT))
+                is_stopping = self._is_stopping
+            if not records:
+                break
+            try:
+                self._write_records(records)
+            except Exception as error:  # The thread must outlive any failure of one write.
+                if self.error is None or is_stopping:
+                    logger.error("cannot store %d verdicts: %s", len(self._queue), error)
+                with self._changed:
+                    self.error = f"cannot write {self._path}: {error}"
+                    self._changed.notify_all()
+                    if is_stopping:
+                        break
+                    self._changed.wait_for(lambda: self._is_stopping, _RETRY_DELAY_SECONDS)
+                continue
+            with self._changed:
+                for _ in records:
+                    self._queue.popleft()
+                self._stored_count, self.error = self._stored_count + len(records), None
+                self._changed.notify_all()
+        self._close_writer()

@@ -1,0 +1,1 @@
+"""`refbank station serve`: a Station behind a local HTTP API, for programs in any language."""

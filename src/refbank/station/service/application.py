@@ -1,0 +1,80 @@
+"""The service's aiohttp application: authentication, parameters and responses."""
+
+from __future__ import annotations
+
+import hmac
+import logging
+import typing
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+
+from refbank.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
+from refbank.server.api.error_responses import create_error_response
+from refbank.server.api.requests import parse_parameters
+from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation, StationApi
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+_ENCODER = msgspec.json.Encoder(enc_hook=lambda array: array.tolist())  # NaN becomes null.
+
+logger = logging.getLogger(__name__)
+
+
+def _create_handler(api: StationApi, operation: Operation) -> Handler:
+    query_type = typing.get_type_hints(operation.handler)["query"]
+
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        query = parse_parameters({**request.query, **request.match_info}, query_type)
+        result = await operation.handler(api, request, query)
+        if isinstance(result, web.StreamResponse):
+            return result
+        return web.Response(body=_ENCODER.encode(result), content_type="application/json")
+
+    return handle_request
+
+
+def _convert_error(request: web.Request, error: Exception) -> RefbankError:
+    if isinstance(error, RefbankError):
+        return error
+    if isinstance(error, web.HTTPNotFound | web.HTTPMethodNotAllowed):
+        return NotFoundError(f"no endpoint matches {request.method} {request.path!r:.200}")
+    if isinstance(error, web.HTTPRequestEntityTooLarge):
+        return InvalidInputError(f"the body exceeds the limit of {MAX_BODY_BYTES} bytes")
+    if isinstance(error, OSError):
+        return UnavailableError(f"I/O error: {error}")
+    logger.error("%s %r failed", request.method, request.path, exc_info=error)
+    return RefbankError("internal error; see the service's log")
+
+
+def create_application(api: StationApi, token: str) -> web.Application:
+    @web.middleware
+    async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        scheme, _, received = request.headers.get("Authorization", "").partition(" ")
+        try:
+            if scheme.lower() != "bearer" or not hmac.compare_digest(
+                received.strip().encode(errors="replace"), token.encode()
+            ):
+                raise AuthenticationError(
+                    "expected the header 'Authorization: Bearer TOKEN' with the content of the "
+                    "service's token_file, not the cluster's token"
+                )
+            return await handler(request)
+        except Exception as error:
+            response = create_error_response(_convert_error(request, error))
+            if isinstance(error, AuthenticationError):
+                response.headers["WWW-Authenticate"] = "Bearer"
+            return response
+
+    application = web.Application(middlewares=[guard_request], client_max_size=MAX_BODY_BYTES)
+    for operation in OPERATIONS:
+        handler = _create_handler(api, operation)
+        application.router.add_route(operation.method, operation.path, handler)
+    return application

@@ -1,0 +1,100 @@
+"""The service's TOML file: its own settings, and every keyword option of `Station`."""
+
+from __future__ import annotations
+
+import inspect
+import ipaddress
+import secrets
+import typing
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.config_files import read_config_file
+from refbank.station.station import Station
+from refbank.system.files import create_directory, write_file_atomically
+
+DEFAULT_PORT = 7780
+MIN_TOKEN_LENGTH = 16
+_TOKEN_FILE_NAME = "api-token"
+
+
+class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    client_config: Path  # from `refbank credential create`
+    part_type: str
+    station_id: str
+    state_directory: Path
+    listen_host: str = "127.0.0.1"
+    port: Annotated[int, Meta(ge=1, le=65_535)] = DEFAULT_PORT
+    token_file: Path | None = None  # None: "api-token" in `state_directory`
+    certificate: Path | None = None
+    private_key: Path | None = None
+    sync_interval_seconds: Annotated[float, Meta(ge=1, le=7 * 86_400)] = 3600.0
+
+    def __post_init__(self) -> None:
+        if (self.certificate is None) != (self.private_key is None):
+            raise ValueError("certificate and private_key must be set together")
+        if self.certificate is None and not _is_loopback(self.listen_host):
+            raise ValueError(
+                f"listen_host={self.listen_host!r} is not a loopback address, so the token would "
+                "cross the network unencrypted; set certificate and private_key"
+            )
+
+    @property
+    def token_path(self) -> Path:
+        return self.token_file or self.state_directory / _TOKEN_FILE_NAME
+
+    def get_station_options(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name, _, _ in _STATION_OPTIONS}
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _list_station_options() -> list[tuple[str, Any, Any]]:
+    """Return the name, type and default of each option. A file cannot hold the callable `clock`."""
+    types = typing.get_type_hints(Station.__init__)
+    return [
+        (name, types[name], parameter.default)
+        for name, parameter in inspect.signature(Station).parameters.items()
+        if parameter.default is not parameter.empty and name != "clock"
+    ]
+
+
+_STATION_OPTIONS = _list_station_options()
+_FileConfig = typing.cast(
+    type[ServiceConfig],
+    msgspec.defstruct("FileConfig", _STATION_OPTIONS, bases=(ServiceConfig,), kw_only=True),
+)
+
+
+def read_service_config(path: Path) -> ServiceConfig:
+    return read_config_file(path, _FileConfig)
+
+
+def read_api_token(path: Path) -> str:
+    try:
+        token = path.read_text("utf-8-sig").strip()
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"token_file={path} is not UTF-8 text") from error
+    if len(token) < MIN_TOKEN_LENGTH or not all("!" <= character <= "~" for character in token):
+        raise InvalidInputError(
+            f"token_file={path} must hold one token of at least {MIN_TOKEN_LENGTH} printable ASCII "
+            "characters without spaces; delete the file to have one generated"
+        )
+    return token
+
+
+def provide_api_token(path: Path) -> str:
+    """Return the token in `path`. A missing file is created, readable by its owner alone."""
+    if not path.exists():
+        create_directory(path.parent)
+        write_file_atomically(path, f"{secrets.token_urlsafe(32)}\n".encode())
+    return read_api_token(path)

@@ -1,0 +1,89 @@
+"""The service's process."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import logging
+import signal
+import ssl
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from aiohttp import web
+
+from refbank.client.sync_client import Client
+from refbank.concurrency import cancel_tasks, run_coroutine
+from refbank.errors import InvalidInputError
+from refbank.station.service.api import StationApi
+from refbank.station.service.application import create_application
+from refbank.station.service.config import ServiceConfig, provide_api_token
+from refbank.station.service.sync_schedule import run_syncs
+from refbank.station.station import INSPECTION_TIMEOUT_SECONDS, Station
+
+_INSPECTION_THREAD_COUNT = 16
+# A verdict takes the GIL at each thread switch. During a sync, the default of 5 ms would apply.
+_SWITCH_INTERVAL_SECONDS = 0.0002
+_READ_BUFFER_BYTES = 2**22  # The socket is not paused while a part arrives.
+
+logger = logging.getLogger(__name__)
+
+
+def open_station(client: Client, config: ServiceConfig) -> Station:
+    return Station(
+        client,
+        config.part_type,
+        station_id=config.station_id,
+        state_directory=config.state_directory,
+        **config.get_station_options(),
+    )
+
+
+def _create_ssl_context(config: ServiceConfig) -> ssl.SSLContext | None:
+    if config.certificate is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(config.certificate, config.private_key)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load certificate={config.certificate} with private_key={config.private_key} "
+            f"as PEM files: {error}"
+        ) from error
+    return context
+
+
+async def _serve_until_stopped(api: StationApi, config: ServiceConfig) -> None:
+    loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):  # Windows lacks `add_signal_handler`.
+        signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(stop_requested.set))
+    runner = web.AppRunner(
+        create_application(api, provide_api_token(config.token_path)),
+        access_log=None,
+        read_bufsize=_READ_BUFFER_BYTES,
+        shutdown_timeout=INSPECTION_TIMEOUT_SECONDS,
+    )
+    await runner.setup()
+    syncing = asyncio.create_task(run_syncs(api.try_sync, config.sync_interval_seconds))
+    try:
+        ssl_context = _create_ssl_context(config)
+        site = web.TCPSite(runner, config.listen_host, config.port, ssl_context=ssl_context)
+        await site.start()
+        logger.info("listening at %s; the token is in %s", site.name, config.token_path)
+        await stop_requested.wait()
+    finally:
+        await cancel_tasks([syncing])
+        await runner.cleanup()
+
+
+def run_service(config: ServiceConfig) -> None:
+    """Serve until SIGTERM or SIGINT, then wait for a running sync or calibration."""
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(Client.from_config(config.client_config))
+        station = stack.enter_context(open_station(client, config))
+        executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
+        gc.freeze()
+        api = StationApi(station, config.state_directory, executor)
+        run_coroutine(_serve_until_stopped(api, config))

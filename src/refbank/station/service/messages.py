@@ -1,0 +1,62 @@
+"""Queries and responses of the station's HTTP API."""
+
+from __future__ import annotations
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.ledger import Receipt
+from refbank.station.service.bodies import ArrayQuery
+from refbank.station.station import INSPECTION_TIMEOUT_SECONDS
+
+Timeout = Annotated[float, Meta(ge=0, le=3600)]
+
+
+class Query(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """No parameters."""
+
+
+class TimeoutQuery(Query, frozen=True, kw_only=True):
+    timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
+
+
+class ReadinessQuery(Query, frozen=True, kw_only=True):
+    timeout_seconds: Timeout = 0.0
+
+
+class InspectionQuery(ArrayQuery, frozen=True, kw_only=True):
+    part_id: str | None = None
+    top_count: int | None = None
+    above_threshold_only: bool = False
+    include_distances: bool = False
+    timeout_seconds: Timeout = INSPECTION_TIMEOUT_SECONDS
+
+
+class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
+    """The parameters of `Station.add_approved_patches`."""
+
+
+class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):
+    false_reject_rate: float = 0.01
+    timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
+
+
+class AuditQuery(Query, frozen=True, kw_only=True):
+    part_id: str | None = None
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+
+
+class Approval(msgspec.Struct, frozen=True):
+    batch_id: int
+
+
+class SyncResult(msgspec.Struct, frozen=True):
+    receipts: list[Receipt]
+    error: str | None  # why the sync is incomplete; the next one resumes it
+
+
+class Done(msgspec.Struct, frozen=True):
+    """An empty object."""

@@ -1,0 +1,139 @@
+import json
+import sqlite3
+import threading
+
+import numpy as np
+import pytest
+
+from refbank import errors
+from refbank.cli.main import main
+from refbank.station.audit import store, trail
+from refbank.station.audit.explanation import explain_verdict
+from refbank.station.audit.records import VerdictRecord
+
+
+@pytest.fixture
+def station(line):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(500))
+    with line.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        yield station
+
+
+def create_record(index):
+    return VerdictRecord(part_id=f"{index * 7919 % 10007}-{index}", inspected_at=0, outcome="pass")
+
+
+def run_explain(capsys, *arguments):
+    with pytest.raises(SystemExit) as exit_info:
+        main(["station", "explain", *map(str, arguments)])
+    return exit_info.value.code or 0, *capsys.readouterr()
+
+
+def test_each_verdict_is_stored_with_its_worst_patch(station, line):
+    part = line.sample_patches(20)
+    part[11, 3] = 2
+    verdicts = [
+        station.inspect_part(part, part_id="A-1"),
+        station.inspect_part(part, part_id="A-1", top_count=1),
+        station.inspect_part(part, part_id="A-1", above_threshold_only=True),
+    ]
+    station.inspect_part(part[:, :3], part_id="A-2")
+    station.inspect_part(part)
+    station.close()
+    with line.open_station() as station:
+        assert [r.part_id for r in station.list_verdicts(limit=3)] == [None, "A-2", "A-1"]
+        assert "shape" in station.list_verdicts("A-2")[0].reason
+        records = station.list_verdicts("A-1")
+    bank, vector_ids = line.export_bank(), line.client.export_vector_ids(line.part_type)
+    nearest_id = vector_ids[np.linalg.norm(bank - part[11], axis=1).argmin()]
+    for record, verdict in zip(reversed(records), verdicts, strict=True):
+        assert (record.outcome, record.version, record.inspected_at) == ("fail", 1, line.now)
+        assert (record.score, record.threshold) == (verdict.score, verdict.threshold)
+        assert (record.worst_patch_index, record.nearest_vector_id) == (11, nearest_id)
+
+
+@pytest.mark.parametrize("part_id", ["", "a\n", "x" * 257, 1042, "\ud800"], ids=ascii)
+def test_part_with_an_invalid_id_is_not_inspected(station, line, part_id):
+    verdict = station.inspect_part(line.sample_patches(20), part_id=part_id)
+    assert verdict.outcome == "not_inspected" and "part_id" in verdict.reason
+    assert station.list_verdicts()[0].reason == verdict.reason
+
+
+def test_command_names_the_contribution_that_let_a_part_pass(station, line, cluster, capsys):
+    part = line.sample_patches(20)
+    part[5, 4] = 0.5
+    with line.open_station("careless") as careless:
+        careless.add_approved_patches(part[::-1])
+        (receipt,) = line.sync_station(careless)
+    part[5, 5] += 0.001
+    assert station.inspect_part(part, part_id="A-1042").outcome == "pass"
+    station.list_verdicts()
+    arguments = "A-1042", "--state-directory", line.directory / "s1"
+    online = *arguments, "--client-config", cluster.client_config_path
+    (explanation,) = json.loads(run_explain(capsys, *online, "--json")[1])
+    assert explanation["verdict"]["worst_patch_index"] == 5
+    assert explanation["contribution"]["receipt"]["contribution_id"] == receipt.contribution_id
+    text = run_explain(capsys, *online)[1]
+    assert text.startswith("The part passed: its worst patch, at index 5") and "careless" in text
+    assert "unknown: no client configuration" in run_explain(capsys, *arguments)[1]
+    exit_code, _, error = run_explain(capsys, "A-1", *arguments[1:])
+    assert exit_code == 1 and "the trail starts at" in error
+
+
+@pytest.mark.parametrize("changes", [{"version": 1_000_000}, {"cluster_id": "other"}])
+def test_row_of_another_history_is_not_traced(station, line, changes):
+    fields = {"version": 1, "score": 1.0, "threshold": 2.0, "nearest_vector_id": 3} | changes
+    record = VerdictRecord(inspected_at=0, outcome="pass", **fields)
+    explanation = explain_verdict(line.client, line.part_type, record)
+    assert explanation.contribution is None and next(iter(changes)) in explanation.trace_error
+
+
+def test_files_stay_within_the_budget_and_keep_the_newest_verdicts(tmp_path):
+    for budget_bytes in (2 * store.MIN_BUDGET_BYTES, store.MIN_BUDGET_BYTES):
+        audit = trail.AuditTrail(tmp_path, "door", budget_bytes)
+        for start in range(0, 8000, 500):
+            for index in range(start, start + 500):
+                audit.add_record(create_record(index))
+            records = audit.list_records(None, 10_000)
+            assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= budget_bytes
+        audit.close()
+        assert 1000 < len(records) < 8000
+        assert records == [create_record(7999 - index) for index in range(len(records))]
+
+
+def test_stalled_disk_delays_no_verdict(station, line, monkeypatch):
+    released, append_records = threading.Event(), store.AuditWriter.append_records
+    monkeypatch.setattr(
+        store.AuditWriter, "append_records", lambda *a: released.wait() and append_records(*a)
+    )
+    try:
+        verdicts = [station.inspect_part(part) for part in line.sample_parts(3)]
+    finally:
+        released.set()
+    assert [r.score for r in station.list_verdicts()] == [v.score for v in reversed(verdicts)]
+
+
+def test_full_disk_is_reported_and_queued_verdicts_are_stored_later(station, line, monkeypatch):
+    def fail_write(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(store.AuditWriter, "append_records", fail_write)
+        patch.setattr(trail, "_MAX_QUEUED_COUNT", 2)
+        assert all(station.inspect_part(part).score for part in line.sample_parts(3))
+        line.wait_until(lambda: "disk is full" in (station.get_state().audit_error or ""))
+    line.wait_until(lambda: station.get_state().audit_error is None)
+    assert (len(station.list_verdicts()), station.get_state().unaudited_verdict_count) == (2, 1)
+
+
+def test_corrupt_file_is_kept_and_replaced(tmp_path, clientless_line):
+    (tmp_path / store.AUDIT_FILE_NAME).write_bytes(b"damaged" * 1000)
+    with pytest.raises(errors.InvalidInputError, match="corrupt"):
+        store.read_records(tmp_path / store.AUDIT_FILE_NAME, None, 1)
+    audit = trail.AuditTrail(tmp_path, "door", store.MIN_BUDGET_BYTES)
+    audit.add_record(create_record(1))
+    clientless_line.wait_until(lambda: list(tmp_path.glob("audit-corrupt-*.sqlite")))
+    audit.close()
+    assert store.read_records(tmp_path / store.AUDIT_FILE_NAME, None, 9) == [create_record(1)]

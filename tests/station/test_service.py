@@ -1,0 +1,253 @@
+"""`refbank station serve`, as a process, against a running cluster."""
+
+import contextlib
+import http.client
+import inspect
+import json
+import runpy
+import shutil
+import socket
+import ssl
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlencode
+
+import jsonschema
+import numpy as np
+import openapi_spec_validator
+import pytest
+
+from refbank import Station, errors
+from refbank.station.service.api import OPERATIONS
+from refbank.station.service.config import provide_api_token, read_service_config
+from refbank.station.service.sync_schedule import select_sync_delay
+from refbank.testing import LocalCluster
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+OPENAPI = json.loads((ROOT_DIRECTORY / "src/refbank/station/service/openapi.json").read_text())
+EXAMPLE_CONFIG = (ROOT_DIRECTORY / "deploy" / "station.toml").read_text()
+
+
+class Service:
+    """Checks each JSON response against the OpenAPI file."""
+
+    def __init__(self, line, cluster):
+        self.line, self.config_path = line, line.directory / "station.toml"
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        self.token_path = line.directory / "state" / "api-token"
+        token = line.client.create_credential("station", "p01-s08").token
+        client_config = f"endpoints = {json.dumps(cluster.endpoints)}\ntoken = '{token}'\n"
+        (line.directory / "client.toml").write_text(client_config)
+        self.create_connection = lambda: http.client.HTTPConnection("127.0.0.1", self.port)
+
+    @contextlib.contextmanager
+    def run_process(self, *lines):
+        text = EXAMPLE_CONFIG.replace("door-panel", self.line.part_type)
+        self.config_path.write_text("\n".join([text, f"port = {self.port}", *lines]))
+        arguments = ["-m", "refbank", "station", "serve", "--config", self.config_path]
+        with subprocess.Popen([sys.executable, *arguments]) as process:
+            try:
+                self.line.wait_until(lambda: process.poll() is not None or self._is_listening())
+                yield process
+            finally:
+                process.terminate()
+        assert process.returncode == 0
+
+    def _is_listening(self):
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", self.port)) == 0
+
+    def send_request(self, method, path, body=None, headers=None):
+        authorization = {"Authorization": f"Bearer {self.token_path.read_text().strip()}"}
+        with contextlib.closing(self.create_connection()) as connection:
+            connection.request(method, path, body, authorization | (headers or {}))
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    def call(self, path, body=None, *, status=200, method=None, headers=None, **query):
+        operations = OPENAPI["paths"][path]
+        method = method or next(iter(operations))
+        path_values = {name: query.pop(name) for name in list(query) if f"{{{name}}}" in path}
+        target = f"{path.format(**path_values)}?{urlencode(query)}"
+        actual_status, content = self.send_request(method.upper(), target, body, headers)
+        assert actual_status == status, content
+        described = operations[method]["responses"].get(
+            str(status), OPENAPI["components"]["responses"]["Error"]
+        )["content"]
+        if "application/json" not in described:
+            return content
+        schema = described["application/json"]["schema"] | {"components": OPENAPI["components"]}
+        jsonschema.validate(json.loads(content), schema)
+        return json.loads(content)
+
+
+@pytest.fixture
+def service(line, cluster):
+    line.create_part_type(capacity=1000)
+    return Service(line, cluster)
+
+
+@pytest.fixture
+def calibrated_service(service, line, encode_npy):
+    line.publish_vectors(line.sample_patches(500))
+    with service.run_process():
+        body = encode_npy(np.stack(line.sample_parts(19)))
+        assert service.call("/v1/calibrate", body, false_reject_rate=0.05)["part_count"] == 19
+        yield service
+
+
+def test_openapi_file_is_valid_and_current(monkeypatch):
+    openapi_spec_validator.validate(OPENAPI)
+    monkeypatch.syspath_prepend(ROOT_DIRECTORY / "scripts")
+    script = runpy.run_path(str(ROOT_DIRECTORY / "scripts" / "generate_station_openapi.py"))
+    expected = json.loads(json.dumps(script["create_document"]()))
+    assert expected == OPENAPI, "run scripts/generate_station_openapi.py"
+
+
+def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_npy):
+    call, part = calibrated_service.call, line.sample_patches(20)
+    part[7, 2] = 5
+    expected = line.compute_distances(part)
+    for body, query in (
+        (encode_npy(part), {}),
+        (part.tobytes(), {"shape": "20,8"}),
+        (part.astype(np.float64).tobytes(), {"shape": "4,5,8", "dtype": "float64"}),
+    ):
+        verdict = call("/v1/inspect", body, **query, include_distances="true", part_id="A 1/ü")
+        assert verdict["outcome"] == "fail"
+        np.testing.assert_allclose(verdict["distances"], expected, rtol=1e-6)
+    assert call("/v1/inspect", encode_npy(part))["distances"] is None
+    sparse = call("/v1/inspect", encode_npy(part), top_count=1, include_distances="true")
+    assert sparse["distances"].count(None) == 19
+    records = call("/v1/verdicts", part_id="A 1/ü")
+    assert [record["worst_patch_index"] for record in records] == [7, 7, 7]
+    metrics = call("/metrics").decode()
+    assert 'refbank_line_verdicts_total{outcome="fail"} 5.0' in metrics
+    assert "refbank_line_floor_version 1.0" in metrics
+
+    for body, query, reason in (
+        (part.tobytes(), {}, "add a parameter such as shape"),
+        (part.astype(np.float64).tobytes(), {"shape": "20,8"}, "has 1280 bytes"),
+        (encode_npy(part), {"shape": "24,8"}, "omit shape"),
+        (encode_npy(part)[:-4], {}, "truncated"),
+        (b"", {}, "not a .npy"),
+    ):
+        verdict = call("/v1/inspect", body, **query, part_id="malformed")
+        assert verdict["outcome"] == "not_inspected" and reason in verdict["reason"]
+    assert len(call("/v1/verdicts", part_id="malformed")) == 5
+    assert "partid" in call("/v1/inspect", encode_npy(part), partid="1", status=400)["message"]
+
+
+def test_refused_requests_change_nothing(service, line, encode_npy):
+    body = encode_npy(line.sample_patches(20))
+    with service.run_process():
+        assert service.token_path.stat().st_mode & 0o077 == 0
+        cluster_token = line.client.create_credential("station", "p01-s08").token
+        for operation in OPERATIONS:
+            path = operation.path.replace("{", "").replace("}", "")
+            for value in ("", "Bearer ", "Bearer ü", f"Bearer {cluster_token}"):
+                headers = {"Authorization": value}
+                assert service.send_request(operation.method, path, body, headers)[0] == 401
+        assert service.send_request("GET", "/v1/inspect")[0] == 404
+        too_large = {"Content-Length": str(2**40)}
+        for path in ("/v1/approve", "/v1/calibrate"):
+            assert "limit" in service.call(path, headers=too_large, status=400)["message"]
+            service.call(path, b"", status=400)
+            service.call(path, encode_npy(np.ones((3, 20, 7))), status=400)
+        assert "part_count" in service.call("/v1/calibrate", body, status=400)["message"]
+        form = {"Content-Type": "multipart/form-data; boundary=b"}
+        service.call("/v1/calibrate", body, headers=form, status=400)
+        service.call("/v1/ready", status=503)
+        assert service.call("/v1/state")["patch_count"] == 0
+
+
+def test_service_syncs_by_itself_and_keeps_its_state(service, line):
+    patches = line.sample_patches(50)
+    with service.run_process():
+        assert service.call("/v1/approve", patches.tobytes(), shape="50,8") == {"batch_id": 1}
+        token = service.token_path.read_text()
+    with service.run_process("sync_interval_seconds = 1", "scoring = 'cluster'"):
+        service.call("/v1/ready", timeout_seconds=120)
+        assert service.call("/v1/state")["scoring_reason"] == "scoring='cluster'"
+    assert service.token_path.read_text() == token
+    assert line.compute_distances(patches).max() == 0
+
+
+def test_service_uses_tls_with_a_certificate(service, line):
+    bundle = LocalCluster(line.directory / "unstarted", 1, tls=True)
+    directory = bundle.get_config_path(0).parent
+    context = ssl.create_default_context(cafile=bundle.ca_certificate)
+    service.create_connection = lambda: http.client.HTTPSConnection(
+        "127.0.0.1", service.port, context=context
+    )
+    with service.run_process(
+        f"certificate = '{directory / 'node.crt'}'", f"private_key = '{directory / 'node.key'}'"
+    ):
+        assert service.call("/v1/state")["patch_count"] == 0
+    bundle.close()
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_curl_example_and_explanation(service, line):
+    directory = line.directory
+    approved = line.sample_parts(25)
+    for name, parts in (("approved", approved), ("normal parts", line.sample_parts(99))):
+        (directory / name).mkdir()
+        for index, part in enumerate(parts):
+            np.save(directory / name / f"{index}.npy", part)
+    np.save(directory / "part.npy", approved[3] + np.float32(1e-4))
+    script = ROOT_DIRECTORY / "examples" / "station-service.sh"
+    arguments = [service.token_path, "approved", "normal parts", "part.npy", "A&1 #2"]
+    with service.run_process():
+        result = subprocess.run(
+            [script, f"http://127.0.0.1:{service.port}", *arguments],
+            cwd=directory,
+            capture_output=True,
+            text=True,
+        )
+        assert result.returncode == 0, result.stderr + result.stdout
+        assert service.call("/v1/verdicts")[0]["score"] == json.loads(result.stdout)["score"]
+        command = [sys.executable, "-m", "refbank", "station", "explain", "A&1 #2"]
+        text = subprocess.check_output(command, cwd=directory, text=True)
+    assert text.startswith("The part passed") and "p01-s08" in text
+
+
+def test_file_offers_every_option_of_station(tmp_path):
+    (path := tmp_path / "station.toml").write_text(EXAMPLE_CONFIG + "thread_count = 2\n")
+    config = read_service_config(path)
+    expected = {name: p.default for name, p in inspect.signature(Station).parameters.items()}
+    for name in ("client", "part_type", "station_id", "state_directory", "clock"):
+        del expected[name]
+    assert config.get_station_options() == expected | {"thread_count": 2}
+    assert config.state_directory == tmp_path / "state"
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("listen_host = '0.0.0.0'", "unencrypted"),
+        ("listen_host = ''", "unencrypted"),
+        ("certificate = 'a.crt'", "together"),
+        ("sync_interval = 5", "sync_interval"),
+        ("sync_interval_seconds = nan", "sync_interval_seconds"),
+        ("scoring = 'replica'", "scoring"),
+    ],
+)
+def test_invalid_setting_is_named(tmp_path, text, message):
+    (path := tmp_path / "station.toml").write_text(EXAMPLE_CONFIG + text)
+    with pytest.raises(errors.InvalidInputError, match=message):
+        read_service_config(path)
+
+
+@pytest.mark.parametrize("content", [b"", b"\n", b"short\n", ("x" * 20).encode("utf-16")])
+def test_weak_token_is_refused(tmp_path, content):
+    (tmp_path / "token").write_bytes(content)
+    with pytest.raises(errors.InvalidInputError, match="token_file"):
+        provide_api_token(tmp_path / "token")
+
+
+def test_sync_comes_early_after_a_start_or_a_failure():
+    delays = [select_sync_delay(3600, result, 0.5) for result in (None, False, True)]
+    assert delays == pytest.approx([30, 300, 3600])

@@ -33,6 +33,14 @@ from refbank.server.node import Node
 
 OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/server/openapi.json"
 JSON_TYPE = "application/json"
+BATCH_IDS_PARAMETER = {
+    "name": reviews.BATCH_IDS_HEADER,
+    "in": "header",
+    "required": False,
+    "description": f"At most {reviews.MAX_BATCH_ID_COUNT} IDs of the approval batches behind the "
+    "vectors, separated by commas. A review names them.",
+    "schema": {"type": "string"},
+}
 SCHEDULING_HEADERS = [
     {
         "name": PRIORITY_HEADER,
@@ -322,6 +330,8 @@ class DocumentBuilder:
         operation = OPERATIONS[name]
         success = {"description": "Success.", "content": self.create_content(operation.response)}
         parameters = self.create_parameters(endpoint.path, operation.query)
+        if name == "submit_contribution":
+            parameters.append(BATCH_IDS_PARAMETER)
         if name == "score_bank":
             parameters += SCHEDULING_HEADERS
             success["headers"] = {

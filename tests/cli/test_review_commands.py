@@ -96,6 +96,25 @@ def test_rejection_of_a_selection_needs_confirmation(admin_cli, part_types, send
     assert admin_cli.read_json("review", "list", door) == []
 
 
+@pytest.mark.parametrize("answer", ["y\n", "n\n", None])
+def test_a_rejection_offers_to_retract_the_recent_uploads(
+    admin_cli, admin_client, part_types, send_rows, monkeypatch, answer
+):
+    door = part_types[0]
+    accepted_id, held_id = send_rows(door, "p11-s1"), send_rows(door, "p11-s1", 1000)
+    assert accepted_id in admin_cli.read_text("review", "list", door)
+    monkeypatch.setattr("sys.stdin", Terminal(answer) if answer else io.StringIO("y\n"))
+    result = admin_cli.run_command("review", "reject", door, held_id, "--reason", "lamp")
+    assert result.exit_code == 0 and accepted_id in result.output
+    if answer != "y\n":
+        assert admin_client.get_contribution(door, accepted_id).retraction is None
+        send_rows(door, "p11-s1")  # after the repair
+        command = result.error_output.partition("  refbank ")[2].split()
+        assert admin_cli.run_command(*command).exit_code == 0
+    (retracted,) = (r for r in admin_client.find_contributions(door) if r.retracted_version)
+    assert (retracted.receipt.contribution_id, retracted.retraction.reason) == (accepted_id, "lamp")
+
+
 @pytest.mark.parametrize("command", ["review approve", "review reject", "contributions retract"])
 @pytest.mark.parametrize(
     ("arguments", "expected"),
@@ -123,9 +142,9 @@ def test_contribute_says_what_is_held_and_can_skip_the_review(
     np.save("rows.npy", rows)
     arguments = ("contribute", part_types[0], "rows.npy")
     line = admin_cli.read_error(*arguments)
-    assert "1 of the 3 contributions" in line and "held for review" in line
+    assert "0 of the 3 contributions" in line and "held for review" in line
     assert "--skip-review" in line
-    assert len(admin_client.list_held_contributions(part_types[0])) == 2
+    assert len(admin_client.list_held_contributions(part_types[0])) == 3
     assert len(admin_cli.read_json(*arguments, "--skip-review")["receipts"]) == 3
     assert admin_client.list_held_contributions(part_types[0]) == []
     assert admin_client.score_patches(part_types[0], rows).distances.max() == 0

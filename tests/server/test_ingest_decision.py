@@ -23,7 +23,7 @@ from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signa
 
 IDENTITY = {"part_type": "door", "station_id": "s1", "sequence": 1, "digest": "a", "row_count": 1}
 UPLOAD = Upload(residual_radius=0.0, **IDENTITY)
-EXEMPT = replace(UPLOAD, is_exempt=True)
+EXEMPT = replace(UPLOAD, is_approved=True)
 RECEIPT = Receipt(contribution_id=UPLOAD.contribution_id, acknowledged_at=1.0, **IDENTITY)
 HELD = HeldContribution(
     contribution_id=UPLOAD.contribution_id,
@@ -47,6 +47,15 @@ def change(struct, **fields):
 def test_unknown_upload_is_screened_before_anything_is_stored():
     steps = [decide_upload(UPLOAD, KnownUploads(), screening) for screening in SCREENINGS]
     assert steps == [Step.SCREEN, Step.ACKNOWLEDGE, Step.HOLD]
+
+
+def test_an_open_review_holds_the_stations_later_uploads_unless_they_are_exempt():
+    known = KnownUploads(oldest_held_id="earlier")
+    assert decide_upload(UPLOAD, known, PASSED) is Step.HOLD
+    assert "earlier" in limits.get_hold_reason(known, PASSED)
+    assert limits.get_hold_reason(known, SUSPICIOUS) == "far"
+    for upload in (EXEMPT, replace(UPLOAD, signature="ab")):
+        assert decide_upload(upload, known, None) is Step.ACKNOWLEDGE
 
 
 @pytest.mark.parametrize("screening", SCREENINGS)

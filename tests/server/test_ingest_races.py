@@ -39,9 +39,9 @@ class Race:
         self.cluster, self.directory, self.paused, self.other = cluster, directory, paused, other
         self.name = other.create_part_type(f"part-{next(SEEDS)}", 16, 1000, **TIMEOUT).name
 
-    def send_rows(self, client, rows, station_id="s1", **options):
+    def send_rows(self, client, rows, station_id="s1", sequence=1, **options):
         return client.submit_contribution(
-            self.name, rows, station_id=station_id, sequence=1, **options, **TIMEOUT
+            self.name, rows, station_id=station_id, sequence=sequence, **options, **TIMEOUT
         )
 
     def hold_rows(self, rows):
@@ -108,6 +108,15 @@ def test_held_upload_takes_the_sequence_of_a_paused_one(race, create_rows):
         lambda: race.hold_rows(1000 * create_rows(100, 1)),
     )
     assert isinstance(outcome, errors.ConflictError)
+
+
+def test_held_upload_holds_a_paused_one_of_its_station(race, create_rows):
+    outcome, _ = race.run_calls(
+        REPLICATED,
+        lambda: race.send_rows(race.paused, create_rows(100, 1), sequence=2),
+        lambda: race.hold_rows(1000 * create_rows(100, 1)),
+    )
+    assert isinstance(outcome, errors.HeldForReviewError)
 
 
 @pytest.mark.parametrize("is_published", [False, True])

@@ -12,6 +12,7 @@ import pytest
 
 from refbank import Client, errors
 from refbank.protocol import transport
+from refbank.protocol.reviews import MAX_BATCH_ID_COUNT
 from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
 from refbank.testing import LocalCluster
 
@@ -133,6 +134,40 @@ def test_rejection_frees_the_storage_and_is_final(bank):
         client.reject_contribution(name, "unknown")
 
 
+def test_later_uploads_are_held_until_every_review_of_the_station_has_ended(bank):
+    _, first_id = bank.hold_upload()
+    held_ids = [first_id]
+    for sequence, decide in enumerate(["approve_contribution", "reject_contribution"], 2):
+        with pytest.raises(errors.HeldForReviewError, match=f"upload {held_ids[0]}") as caught:
+            bank.send_rows(create_healthy_rows(), sequence)
+        bank.send_rows(create_healthy_rows(), sequence, "s10")
+        held_ids.append(caught.value.contribution_id)
+        getattr(bank.client, decide)(bank.name, held_ids.pop(0))
+    bank.client.approve_contribution(bank.name, held_ids[0])
+    assert bank.send_rows(create_healthy_rows(), 4).sequence == 4
+
+
+def test_a_review_names_the_batches_and_the_recent_accepted_uploads(bank):
+    client, name = bank.client, bank.name
+    receipts = [bank.send_rows(create_healthy_rows(), sequence) for sequence in range(2)]
+    client.retract_contribution(name, receipts[0].contribution_id, reason="earlier")
+    client.wait_until_retracted(name, receipts[0].contribution_id)
+    receipts += [bank.send_rows(create_healthy_rows(), sequence) for sequence in (2, 3)]
+    client.retract_contribution(name, receipts[2].contribution_id, reason="pending")
+    with Client(bank.cluster.endpoints[3:], bank.cluster.admin_token) as forwarding_client:
+        _, held_id = bank.hold_upload(4, client=forwarding_client, batch_ids=np.arange(1000))
+    (held,) = client.list_held_contributions(name)
+    assert held.batch_ids == tuple(range(1000 - MAX_BATCH_ID_COUNT, 1000))
+    expected_ids = (receipts[1].contribution_id, receipts[3].contribution_id)
+    assert held.recent_contribution_ids == expected_ids
+    assert client.reject_contribution(name, held_id).recent_contribution_ids == expected_ids
+    bank.send_rows(create_healthy_rows(), 5)
+    assert client.reject_contribution(name, held_id).recent_contribution_ids == expected_ids
+    for batch_ids in ([-1], [1.5], ["a\n"]):
+        with pytest.raises(errors.InvalidInputError, match="batch_ids"):
+            bank.send_rows(create_healthy_rows(), 6, batch_ids=batch_ids)
+
+
 def test_station_cannot_exempt_its_upload(bank):
     station = bank.cluster.create_client(bank.client.create_credential("station", "s1").token)
     signature = bank.send_rows(create_healthy_rows(), 9, client=station).signature
@@ -211,7 +246,9 @@ def test_quota_holds_under_concurrent_uploads_and_affects_nothing_else(bank):
     with pytest.raises(errors.NotFoundError):
         bank.client.get_contribution(bank.name, unstored[0].contribution_id)
     bank.hold_upload(station_id="s2")
-    bank.send_rows(create_healthy_rows(), 1000)
+    bank.send_rows(create_healthy_rows(), 1000, "s3")
+    with pytest.raises(errors.ReviewQuotaError, match="earlier upload"):
+        bank.send_rows(create_healthy_rows(), 1000)
     bank.client.reject_contribution(bank.name, bank.list_held_ids()[0])
     bank.hold_upload(1001)
 

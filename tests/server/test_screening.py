@@ -1,11 +1,18 @@
 """Screening on a running cluster: every node sees the same accepted rows and influences."""
 
+import asyncio
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
 from refbank.errors import HeldForReviewError
+from refbank.protocol.ledger import ContributionQuery, compute_contribution_id
+from refbank.protocol.signatures import SigningKey
+from refbank.server.cluster import keys
+from refbank.server.review.screening_rule import ScreeningState
+from refbank.vectors import compute_vectors_digest
 
 
 @pytest.fixture
@@ -40,7 +47,7 @@ def test_retracted_rows_are_no_reference(admin_client, empty_part_type, upload_r
     receipt = upload_rows("faulty", 500, 1000)
     admin_client.wait_until_published(receipt)
     with pytest.raises(HeldForReviewError, match="near zero"):
-        upload_rows("healthy", 500)
+        upload_rows("early", 500)
     admin_client.retract_contribution(empty_part_type, receipt.contribution_id, reason="gain")
     admin_client.wait_until_published(upload_rows("healthy", 500))
     with pytest.raises(HeldForReviewError):
@@ -57,6 +64,23 @@ def test_concurrent_small_uploads_share_one_limit(admin_client, upload_rows):
             return False
 
     with ThreadPoolExecutor(12) as threads:
-        assert sum(threads.map(is_acknowledged, range(24))) == 4
-    upload_rows("other", 8, 1000)
-    upload_rows("faulty", 500)
+        assert sum(threads.map(is_acknowledged, range(24))) <= 4
+    # A hold also stops the concurrent uploads that had passed, so only serial ones reach the limit.
+    for _ in range(4):
+        upload_rows("other", 8, 1000)
+    with pytest.raises(HeldForReviewError, match="earlier uploads"):
+        upload_rows("other", 8, 1000)
+
+
+def test_a_signed_resend_neither_approves_its_station_nor_resets_its_sum(nodes, create_rows):
+    async def resend_and_read_state():
+        node, rows = nodes[0], create_rows(5, 1)
+        key, state = keys.format_influence_key("p", "s"), ScreeningState(cost=20.0, digest="a")
+        await node.coordinator.transact(puts={key: msgspec.json.encode(state)})
+        contribution_id = compute_contribution_id("p", "s", compute_vectors_digest(rows))
+        signature = SigningKey("secret").sign_message("receipt", contribution_id.encode())
+        query = ContributionQuery(station_id="s", sequence=1, receipt_signature=signature)
+        assert (await node.ingest.submit_contribution(query, rows)).signature == signature
+        assert (await node.read_record(key)).value == msgspec.json.encode(state)
+
+    asyncio.run(resend_and_read_state())

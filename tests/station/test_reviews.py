@@ -29,10 +29,14 @@ def sync_without_approval(line, station):
     return receipts
 
 
-def test_a_held_upload_blocks_no_later_summary_and_its_approval_yields_the_receipt(line, station):
+def test_later_summaries_are_held_too_and_approvals_yield_the_receipts(line, station):
     (held,) = line.client.list_held_contributions(line.part_type)
     assert sync_without_approval(line, station) == []
     station.add_approved_patches(new_mode := line.sample_patches(1, offset=2))
+    assert sync_without_approval(line, station) == []
+    _, later = line.client.list_held_contributions(line.part_type)
+    assert (held.batch_ids, later.batch_ids) == ((1,), (2,))
+    line.client.approve_contribution(line.part_type, later.contribution_id)
     (receipt,) = sync_without_approval(line, station)
     line.client.wait_until_published(receipt)
     assert (receipt.row_count, line.compute_distances(new_mode)) == (1, 0)
@@ -71,9 +75,13 @@ def test_a_rejection_quarantines_the_batches_for_good(line, station):
     assert line.client.list_held_contributions(line.part_type) == []
 
 
-def test_an_upload_beyond_the_review_quota_is_sent_again(line, monkeypatch):
-    def refuse_upload(*_, **__):
-        raise errors.ReviewQuotaError("the quota is full", "id", "far rows")
+def test_an_upload_beyond_the_review_quota_is_sent_again_before_later_ones(line, monkeypatch):
+    submit_contribution = line.client.submit_contribution
+
+    def refuse_upload(*arguments, sequence, **options):
+        if sequence == 1:
+            raise errors.ReviewQuotaError("the quota is full", "id", "far rows")
+        return submit_contribution(*arguments, sequence=sequence, **options)
 
     line.create_part_type()
     with line.open_station() as station:
@@ -81,8 +89,10 @@ def test_an_upload_beyond_the_review_quota_is_sent_again(line, monkeypatch):
         with monkeypatch.context() as patches:
             patches.setattr(line.client, "submit_contribution", refuse_upload)
             assert sync_without_approval(line, station) == []
+            station.add_approved_patches(line.sample_patches(3))
+            assert sync_without_approval(line, station) == []
         assert [upload.is_stored for upload in station.get_state().held_uploads] == [False]
-        assert [receipt.row_count for receipt in sync_without_approval(line, station)] == [5]
+        assert [receipt.row_count for receipt in sync_without_approval(line, station)] == [5, 3]
         assert station.get_state().held_uploads == []
 
 

@@ -290,6 +290,15 @@ class History:
         is_changed = np.maximum(rows["version"], rows["retracted_version"]) > after_version
         return self._read_records(rows[is_changed | np.isin(rows["id_key"], id_keys)])
 
+    def list_recent_contributions(
+        self, station_ids: Iterable[str], since: float
+    ) -> list[ContributionRecord]:
+        """Return the stations' records whose `acknowledged_at` is at least `since`."""
+        table = self.get_table()
+        rows = table[table["acknowledged_at"] >= since]
+        indices = [self._station_indices.get(station_id, -1) for station_id in station_ids]
+        return self._read_records(rows[np.isin(rows["station_index"], indices)])
+
     def list_station_ids(self) -> list[str]:
         """Return the stations in the order of their indices."""
         with self._lock:

@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict
 from typing import Annotated, TypeVar
 
 import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import create_progress, format_time, print_json, print_records
+from refbank.cli.output import create_progress, format_time, print_json, print_records, print_table
 from refbank.cli.selection import (
     OptionalPartTypeArgument,
     SinceOption,
@@ -47,6 +48,30 @@ def _list_held(
     ]
 
 
+def _format_ranges(numbers: Sequence[int]) -> str | None:
+    """Format the ascending 1, 2, 3, 7 as 1-3,7."""
+    groups = itertools.groupby(enumerate(numbers), lambda item: item[1] - item[0])
+    runs = [[number for _, number in group] for _, group in groups]
+    return ",".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs) or None
+
+
+def _list_recent_ids(reviews: Iterable[HeldContribution]) -> list[tuple[str, str, str]]:
+    """Return the part type, station ID and contribution ID of each recent accepted upload."""
+    return list(
+        dict.fromkeys(
+            (review.part_type, review.station_id, contribution_id)
+            for review in reviews
+            for contribution_id in review.recent_contribution_ids
+        )
+    )
+
+
+def _print_recent(reviews: Sequence[HeldContribution]) -> None:
+    if recent := _list_recent_ids(reviews):
+        print("\nThe same stations' recent accepted uploads, which may have the same fault:")
+        print_table(["Part type", "Station", "Contribution"], recent)
+
+
 def _print_held(held: Sequence[HeldContribution], as_json: bool) -> None:
     if as_json:
         print_json(held)
@@ -60,10 +85,13 @@ def _print_held(held: Sequence[HeldContribution], as_json: bool) -> None:
                 "Station": lambda h: h.station_id,
                 "Held": lambda h: format_time(h.held_at),
                 "Rows": lambda h: h.row_count,
+                "Batches": lambda h: _format_ranges(h.batch_ids),
+                "Recently accepted": lambda h: len(h.recent_contribution_ids),
                 "Reason": lambda h: h.reason,
             },
             held,
         )
+        _print_recent(held)
 
 
 def _check_selection(
@@ -81,8 +109,8 @@ def _decide_uploads(
     decide: Callable[[str, str], Outcome],
     verb: str,
     as_json: bool,
-) -> None:
-    """Call `decide` for each (part type, contribution ID), and print what was decided.
+) -> list[Outcome]:
+    """Call `decide` for each (part type, contribution ID); print and return what was decided.
 
     An upload that is decided otherwise, or too costly to merge, does not stop the others.
     """
@@ -111,8 +139,36 @@ def _decide_uploads(
             )
         elif not uploads:
             print("No held upload matches.")
-    if len(outcomes) < len(uploads):
-        raise typer.Exit(1)
+    return outcomes
+
+
+def _offer_retraction(rejected: Sequence[HeldContribution], may_ask: bool) -> bool:
+    """Return whether the user at a terminal wants the recent accepted uploads retracted."""
+    count = len(_list_recent_ids(rejected))
+    question = f"\nRetract these {count} accepted uploads too? This cannot be undone"
+    if may_ask and sys.stdin.isatty() and typer.confirm(question, err=True):
+        return True
+    print(f"note: {count} recent uploads stay in the bank. To retract them, run:", file=sys.stderr)
+    # A station's oldest held upload names the recent uploads of all its others.
+    oldest = {(r.part_type, r.station_id): r for r in sorted(rejected, key=lambda r: -r.held_at)}
+    for review in oldest.values():
+        if review.recent_contribution_ids:
+            arguments = f"{review.part_type} {review.contribution_id} --retract-recent"
+            print(f"  refbank review reject {arguments}", file=sys.stderr)
+    return False
+
+
+def _retract_recent(client: Client, rejected: Sequence[HeldContribution]) -> None:
+    retracted_keys: set[tuple[str, str]] = set()
+    for review in rejected:
+        name, rejection = review.part_type, review.rejection
+        ids = [i for i in review.recent_contribution_ids if (name, i) not in retracted_keys]
+        reason = f"the station's upload {review.contribution_id} was rejected"
+        client.retract_contributions(name, ids, reason=(rejection and rejection.reason) or reason)
+        retracted_keys.update((name, contribution_id) for contribution_id in ids)
+    for name, contribution_id in retracted_keys:
+        client.wait_until_retracted(name, contribution_id)
+    print(f"Retracted {len(retracted_keys)} accepted uploads.", file=sys.stderr)
 
 
 @application.command("list")
@@ -154,7 +210,8 @@ def approve_contributions(
             held = _list_held(client, part_type, selection)
             uploads = [(item.part_type, item.contribution_id) for item in held]
         approve = functools.partial(client.approve_contribution, timeout_seconds=timeout_seconds)
-        _decide_uploads(uploads, approve, "Approved", as_json)
+        if len(_decide_uploads(uploads, approve, "Approved", as_json)) < len(uploads):
+            raise typer.Exit(1)
 
 
 @application.command("reject")
@@ -166,6 +223,14 @@ def reject_contributions(
     until: UntilOption = None,
     select_all: AllOption = False,
     reason: Annotated[str | None, typer.Option(help="Reported to the station.")] = None,
+    retract_recent: Annotated[
+        bool | None,
+        typer.Option(
+            "--retract-recent/--keep-recent",
+            help="Also retract the stations' uploads that were accepted since 24 hours before.",
+            show_default="ask at a terminal without --yes, otherwise keep",
+        ),
+    ] = None,
     yes: YesOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -183,4 +248,11 @@ def reject_contributions(
                 _print_held(held, as_json)
                 confirm_action(f"reject these {len(held)} uploads")
         reject = functools.partial(client.reject_contribution, reason=reason)
-        _decide_uploads(uploads, reject, "Rejected", as_json)
+        rejected = _decide_uploads(uploads, reject, "Rejected", as_json)
+        if _list_recent_ids(rejected) and retract_recent is not False:
+            if not as_json:
+                _print_recent(rejected)
+            if retract_recent or _offer_retraction(rejected, may_ask=not (yes or as_json)):
+                _retract_recent(client, rejected)
+    if len(rejected) < len(uploads):
+        raise typer.Exit(1)

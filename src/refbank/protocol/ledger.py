@@ -9,6 +9,7 @@ from blake3 import blake3
 from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
 LEDGER_FORMAT_VERSION = 1
 
@@ -23,7 +24,9 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
     station_id: str
     sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
-    residual_radius: Annotated[float, Meta(ge=0, le=1e30)] = 0.0
+    residual_radius: Annotated[float, Meta(ge=0, le=UNKNOWN_RESIDUAL_RADIUS)] = (
+        UNKNOWN_RESIDUAL_RADIUS
+    )
     extractor_id: str | None = None
     skip_review: bool = False
     receipt_signature: Annotated[str, Meta(max_length=256)] | None = None

@@ -2,9 +2,33 @@
 
 from __future__ import annotations
 
+import re
+from collections.abc import Iterable
+
 import msgspec
 
+from refbank.errors import InvalidInputError
 from refbank.protocol.messages import Text
+
+BATCH_IDS_HEADER = "Refbank-Batch-Ids"  # A header, since older nodes refuse unknown parameters.
+MAX_BATCH_ID_COUNT = 256
+# Accepted uploads of a station count as recent from this long before one of its uploads was held.
+RECENT_UPLOAD_SECONDS = 86_400.0
+
+
+def parse_batch_ids(text: str) -> tuple[int, ...]:
+    items = [item.strip() for item in text.split(",")] if text else []
+    if len(items) > MAX_BATCH_ID_COUNT or not all(re.fullmatch("[0-9]{1,18}", i) for i in items):
+        raise InvalidInputError(
+            f"batch_ids={text!r:.80}; expected at most {MAX_BATCH_ID_COUNT} non-negative integers"
+        )
+    return tuple(map(int, items))
+
+
+def format_batch_ids(batch_ids: Iterable[int]) -> str:
+    """Keep the highest MAX_BATCH_ID_COUNT IDs, which are the newest batches."""
+    valid_ids = {i for batch_id in batch_ids for i in parse_batch_ids(str(batch_id))}
+    return ",".join(map(str, sorted(valid_ids)[-MAX_BATCH_ID_COUNT:]))
 
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,6 +50,10 @@ class HeldContribution(msgspec.Struct, frozen=True, kw_only=True):
     held_at: float
     reason: str  # why screening found it suspicious
     rejection: Rejection | None = None
+    batch_ids: tuple[int, ...] = ()  # the station's newest approval batches behind the rows
+    # The station's recent acknowledged contributions that are not retracted, oldest first. They
+    # may have the same fault. Computed for each answer, and not stored.
+    recent_contribution_ids: tuple[str, ...] = ()
 
 
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

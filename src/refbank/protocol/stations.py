@@ -11,7 +11,8 @@ from refbank.protocol.limits import MAX_SEQUENCE
 
 REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
-# The largest valid residual_radius. It says that nothing bounds the patches behind a contribution.
+# The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
+# a contribution.
 UNKNOWN_RESIDUAL_RADIUS = 1e30
 
 _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Sequence
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -27,6 +28,8 @@ from refbank.protocol.messages import (
     StationStatus,
 )
 from refbank.protocol.npy import encode_array
+from refbank.protocol.reviews import BATCH_IDS_HEADER, format_batch_ids
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import convert_to_rows
 
 T = TypeVar("T")
@@ -65,7 +68,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         *,
         station_id: str,
         sequence: int,
-        residual_radius: float = 0.0,
+        residual_radius: float = UNKNOWN_RESIDUAL_RADIUS,
+        batch_ids: Sequence[int] = (),
         extractor_id: str | None = None,
         skip_review: bool = False,
         receipt_signature: str | None = None,
@@ -73,10 +77,13 @@ class LedgerCalls(ScoringCalls, VersionCalls):
     ) -> Receipt:
         """Store a summary durably. A resend returns the original receipt.
 
-        Raises HeldForReviewError if screening finds the vectors suspicious, and
-        ContributionRejectedError if an administrator has rejected them. Screening is skipped if
-        an administrator passes `skip_review`, or if `receipt_signature` is the signature of an
-        earlier receipt for the same vectors.
+        `residual_radius` bounds the distance from a withheld patch to `vectors` or the bank; pass 0
+        if nothing was withheld. A review names the approval batches `batch_ids`.
+
+        Raises HeldForReviewError if screening finds the vectors suspicious or the station has a
+        held upload, and ContributionRejectedError if an administrator has rejected them. Screening
+        is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
+        signature of an earlier receipt for the same vectors.
         """
         query = create_message(
             ContributionQuery,
@@ -101,6 +108,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
             Receipt,
             timeout_seconds,
             query=msgspec.structs.asdict(query) | {"skip_review": "true" if skip_review else None},
+            headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
             chunks=encode_array(rows),
             admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
         )

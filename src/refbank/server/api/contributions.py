@@ -25,6 +25,7 @@ from refbank.protocol.limits import (
 )
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.protocol.reviews import BATCH_IDS_HEADER, parse_batch_ids
 from refbank.scoring.scorer import check_extractor
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -94,6 +95,7 @@ class ContributionApi:
     async def submit_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, ContributionQuery)
         validate_name(query.station_id, "station_id")
+        batch_ids = parse_batch_ids(request.headers.get(BATCH_IDS_HEADER, ""))
         credential = request[CREDENTIAL_KEY]
         if credential.role == "station" and credential.subject != query.station_id:
             raise AuthenticationError(
@@ -112,7 +114,7 @@ class ContributionApi:
             max_row_count=MAX_CONTRIBUTION_ROW_COUNT,
         )
         try:
-            return create_json_response(await ingest.submit_contribution(query, vectors))
+            return create_json_response(await ingest.submit_contribution(query, vectors, batch_ids))
         except ReviewError:
             upload_key = (credential.credential_id, archive.name, len(vectors))
             self._resend_delays.record_refusal(upload_key, time.monotonic())

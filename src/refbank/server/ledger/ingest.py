@@ -35,6 +35,7 @@ from refbank.server.ledger.ingest_decision import (
     Upload,
     create_review_error,
     decide_upload,
+    get_hold_reason,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
 from refbank.server.ledger.tail import ENTRY_DECODER
@@ -61,6 +62,7 @@ def _list_review_keys(upload: Upload) -> list[str]:
     return [
         *held_uploads.list_review_keys(upload.part_type, upload.contribution_id),
         keys.format_reservation_key(upload.part_type, upload.station_id, upload.sequence),
+        keys.format_quota_key(upload.part_type, upload.station_id),  # written by each hold
     ]
 
 
@@ -141,6 +143,7 @@ class Ingest:
             receipts=[item.receipt for item in published] + [item.receipt for item in unpublished],
             review=entry.review if entry else None,
             reserving_id=reservation.value.decode() if reservation else None,
+            oldest_held_id=await self.held_writer.find_oldest_held_id(seen, upload.station_id),
         )
 
     async def _replicate_blob(self, seen: TransactionResult, blob: str) -> list[str]:
@@ -175,7 +178,7 @@ class Ingest:
             dict.fromkeys(_list_tail_keys(upload), msgspec.json.encode(entry)),
             [*reset_keys, *_list_review_keys(upload)],
             held_uploads.list_held_keys(held.review) if held else (),
-            encode_approval(upload) if upload.is_exempt else None,
+            encode_approval(upload) if upload.is_approved else None,
         ):
             return None
         trigger_failpoint("ingest-after-ledger-commit")
@@ -200,10 +203,10 @@ class Ingest:
                 await self.replicate_tail_entry(seen, entry_key)
                 return decision
             if decision is Step.HOLD:
-                assert screening is not None and screening.suspicion is not None
-                await self.held_writer.hold_upload(
-                    seen, upload_keys, upload, vectors, screening.suspicion
-                )
+                assert screening is not None
+                reason = get_hold_reason(known, screening)
+                assert reason is not None
+                await self.held_writer.hold_upload(seen, upload_keys, upload, vectors, reason)
                 continue
             if blob is None:
                 await self._backlog.admit_upload(
@@ -214,7 +217,9 @@ class Ingest:
             if receipt := await self._acknowledge_upload(seen, upload, blob):
                 return receipt
 
-    async def submit_contribution(self, query: ContributionQuery, vectors: Vectors) -> Receipt:
+    async def submit_contribution(
+        self, query: ContributionQuery, vectors: Vectors, batch_ids: tuple[int, ...] = ()
+    ) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
         digest = await asyncio.to_thread(compute_vectors_digest, vectors)
         signature = query.receipt_signature
@@ -231,7 +236,8 @@ class Ingest:
             digest=digest,
             row_count=len(vectors),
             residual_radius=query.residual_radius,
-            is_exempt=query.skip_review or signature is not None,
+            batch_ids=batch_ids,
+            is_approved=query.skip_review,
             signature=signature,
         )
         return await self.ingest_upload(upload, vectors)

@@ -4,7 +4,8 @@
        └──> held ──> acknowledged
               └──> rejected
 
-Acknowledged and rejected are final. An upload is screened only while it is unknown.
+Acknowledged and rejected are final. An upload is screened only while it is unknown. While one
+upload of a station is held, its later ones are held too.
 """
 
 from __future__ import annotations
@@ -39,8 +40,14 @@ class Upload:
     digest: str
     row_count: int
     residual_radius: float
-    is_exempt: bool = False  # approved by an administrator, or acknowledged before a restore
+    batch_ids: tuple[int, ...] = ()
+    is_approved: bool = False  # by an administrator
     signature: str | None = None  # verified, from its receipt before a restore
+
+    @property
+    def is_exempt(self) -> bool:
+        """Neither screening nor the station's open reviews apply to it."""
+        return self.is_approved or self.signature is not None
 
     @property
     def contribution_id(self) -> str:
@@ -54,6 +61,7 @@ class KnownUploads:
     receipts: Sequence[Receipt] = ()  # the station's, with the upload's sequence or digest
     review: HeldContribution | None = None  # held or rejected, with its contribution ID
     reserving_id: str | None = None  # the held or rejected upload that reserves its sequence
+    oldest_held_id: str | None = None  # of the station's uploads that await a review
 
 
 @dataclass(frozen=True)
@@ -78,6 +86,13 @@ def create_review_error(review: HeldContribution) -> ReviewError:
         "administrator approves it with `refbank review approve`"
     )
     return HeldForReviewError(message, review.contribution_id, review.reason)
+
+
+def get_hold_reason(known: KnownUploads, screening: Screening) -> str | None:
+    """Screening misses most uploads of some faulty cameras, so one finding holds all of them."""
+    if screening.suspicion is None and known.oldest_held_id is not None:
+        return f"the station's earlier upload {known.oldest_held_id} was awaiting a review"
+    return screening.suspicion
 
 
 def decide_upload(
@@ -107,7 +122,7 @@ def decide_upload(
         return Step.ACKNOWLEDGE
     if screening is None:
         return Step.SCREEN
-    return Step.ACKNOWLEDGE if screening.suspicion is None else Step.HOLD
+    return Step.ACKNOWLEDGE if get_hold_reason(known, screening) is None else Step.HOLD
 
 
 def _find_exceeded_limit(

@@ -37,6 +37,14 @@ class HeldUploadWriter:
         self._archive, self._coordinator, self._name = archive, coordinator, archive.name
         self._replicate_blob = replicate_blob
 
+    async def find_oldest_held_id(self, seen: TransactionResult, station_id: str) -> str | None:
+        """Return the ID of the station's oldest held upload. `seen` must include its quota key."""
+        if keys.format_quota_key(self._name, station_id) not in seen.records:
+            return None
+        result = await self._coordinator.transact(reads=[keys.format_held_prefix(self._name)])
+        held = (e.review for e in held_uploads.decode_held_entries(result.records, self._name))
+        return next((item.contribution_id for item in held if item.station_id == station_id), None)
+
     async def hold_upload(
         self,
         seen: TransactionResult,
@@ -59,6 +67,7 @@ class HeldUploadWriter:
             residual_radius=upload.residual_radius,
             held_at=time.time(),
             reason=reason,
+            batch_ids=upload.batch_ids,
         )
         # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
         quota_key = keys.format_quota_key(self._name, upload.station_id)

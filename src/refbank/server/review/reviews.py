@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import logging
+import math
+from collections import defaultdict
+from collections.abc import Sequence
 
 import msgspec
 
 from refbank.errors import ConflictError, ContributionRejectedError, NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt
-from refbank.protocol.reviews import HeldContribution, Rejection
+from refbank.protocol.reviews import RECENT_UPLOAD_SECONDS, HeldContribution, Rejection
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
@@ -22,6 +25,14 @@ from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
 logger = logging.getLogger(__name__)
+
+
+def _add_recent_ids(review: HeldContribution, receipts: Sequence[Receipt]) -> HeldContribution:
+    """`receipts` are the station's. Those after a rejection may come from a repaired station."""
+    start = review.held_at - RECENT_UPLOAD_SECONDS
+    end = review.rejection.rejected_at if review.rejection else math.inf
+    recent_ids = tuple(r.contribution_id for r in receipts if start <= r.acknowledged_at < end)
+    return msgspec.structs.replace(review, recent_contribution_ids=recent_ids)
 
 
 class Reviews:
@@ -48,7 +59,29 @@ class Reviews:
         for entry in entries:
             if entry.review.contribution_id in acknowledged_ids:
                 await self._forget_upload(seen, entry)
-        return [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
+        return await self._add_recent_uploads(
+            [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
+        )
+
+    async def _add_recent_uploads(self, reviews: list[HeldContribution]) -> list[HeldContribution]:
+        if not reviews:
+            return []
+        seen = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
+        tail = Tail.decode(seen.records, self._name)
+        records = await self._archive.fetcher.read_locally(
+            self._archive.store.history.list_recent_contributions,
+            {review.station_id for review in reviews},
+            min(review.held_at for review in reviews) - RECENT_UPLOAD_SECONDS,
+        )
+        retracted_ids = tail.retracted_ids
+        retracted_ids |= {record.receipt.contribution_id for record in records if record.retraction}
+        # The history may be ahead of `seen`, and then lists entries of `tail` too.
+        receipts = [record.receipt for record in records] + [c.receipt for c in tail.contributions]
+        receipts_by_station = defaultdict(list)
+        for receipt in dict.fromkeys(receipts):
+            if receipt.contribution_id not in retracted_ids:
+                receipts_by_station[receipt.station_id].append(receipt)
+        return [_add_recent_ids(item, receipts_by_station[item.station_id]) for item in reviews]
 
     async def list_pending_contributions(self) -> list[ContributionRecord]:
         result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
@@ -103,7 +136,7 @@ class Reviews:
                 digest=review.digest,
                 row_count=review.row_count,
                 residual_radius=review.residual_radius,
-                is_exempt=True,
+                is_approved=True,
             )
             try:
                 vectors = await archive.fetcher.read_locally(
@@ -159,4 +192,4 @@ class Reviews:
                 trigger_failpoint("review-after-rejection")
                 logger.info("rejected a contribution", extra={"fields": review})
             await self._ingest.held_writer.delete_held_blob(state)
-            return state.review
+            return (await self._add_recent_uploads([state.review]))[0]

@@ -145,7 +145,7 @@ class Screen:
 
 
 def encode_approval(upload: Upload) -> dict[str, bytes]:
-    """Return the record to write with an upload that is acknowledged without screening."""
+    """Return the record to write with an upload that an administrator has approved."""
     key = keys.format_influence_key(upload.part_type, upload.station_id)
     return {key: msgspec.json.encode(ScreeningState(is_approved=True))}
 

@@ -244,6 +244,7 @@ class Delivery:
                     station_id=self._station_id,
                     sequence=entry.sequence,
                     residual_radius=entry.residual_radius,
+                    batch_ids=entry.batch_ids,
                     extractor_id=bank.extractor_id,
                     receipt_signature=entry.receipt_signature,
                     timeout_seconds=bank.timeout_seconds,
@@ -273,7 +274,8 @@ class Delivery:
         trigger_failpoint("station-after-receipt-write")
 
     def _is_due(self, entry: OutboxEntry) -> bool:
-        is_blocked = entry.review_state == "over_quota" and self._is_review_quota_full
+        # The cluster has no record of an upload beyond the quota, so it would accept later ones.
+        is_blocked = self._is_review_quota_full and entry.receipt_signature is None
         return entry.is_unsent() and not is_blocked
 
     def send_entries(self) -> None:

@@ -27,3 +27,7 @@ ledger, while an old merger that takes the value literally still overstates. The
 too was tried and reverted: 0 is the documented default, and a program that seeds a bank with raw
 patches and then prints `raw_patch_factor` got `None`. A caller that uploads a coreset passes
 `UNKNOWN_RESIDUAL_RADIUS`.
+
+That reversal was wrong. Twenty sites that uploaded 20-row coresets with default arguments got a
+manifest with a factor of 4, where the true one was 60. A missing figure is safer than a false one,
+so the default is now unknown, in the client and over HTTP.

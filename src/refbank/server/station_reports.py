@@ -28,7 +28,7 @@ _MAX_SESSION_COUNT = 8  # of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
 # Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
-_MAX_THRESHOLD_RATIO = 1.2
+_MAX_THRESHOLD_RATIO = 1.15
 
 
 def _get_expiry_seconds(report: StationReport) -> float:

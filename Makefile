@@ -10,7 +10,7 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test test-alerts test-arm benchmark lint install etcd chromium clean
+.PHONY: demo test test-conda test-alerts test-arm benchmark lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -34,6 +34,20 @@ ifdef FEATURES_DIRECTORY
 	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \
 	  --defective-file $(FEATURES_DIRECTORY)/tile_defective.npy
 endif
+
+# conda-forge builds Python against old headers, so it lacks constants and calls that others have.
+CONDA_DIRECTORY ?= .tools/conda-python
+
+test-conda: $(CONDA_DIRECTORY)/installed
+	$(CONDA_DIRECTORY)/bin/python -m pytest tests/test_host_programs.py \
+	  'tests/test_portability.py::test_node_and_station_need_no_optional_feature[as_built]' \
+	  $(PYTEST_ARGUMENTS)
+
+$(CONDA_DIRECTORY)/installed: pyproject.toml
+	scripts/provide-conda-python $(CONDA_DIRECTORY)
+	$(CONDA_DIRECTORY)/bin/python -m pip install --quiet --disable-pip-version-check \
+	  --editable . pytest pytest-timeout hypothesis
+	touch $@
 
 test-alerts: export PATH := $(PATH):$(CURDIR)/.tools/prometheus/root/usr/bin
 test-alerts:

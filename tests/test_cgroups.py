@@ -99,3 +99,16 @@ def test_limits_above_the_machine_do_not_apply(create_cgroups):
         },
     )
     assert read_sizes() == (64, 100, 80)
+
+
+def test_version_1_limit_of_an_invisible_ancestor_applies(create_cgroups):
+    create_cgroups(
+        "4:memory:/task/container\n",
+        [("/task/container", "memory", "cgroup cgroup ro,memory")],
+        {
+            "memory/memory.limit_in_bytes": 2**63 - 4096,
+            "memory/memory.usage_in_bytes": GIB,
+            "memory/memory.stat": f"hierarchical_memory_limit {4 * GIB}",
+        },
+    )
+    assert read_sizes() == (64, 4, 3)

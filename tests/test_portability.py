@@ -1,6 +1,9 @@
-"""Stations, clients and their commands need none of the modules and calls that Windows lacks."""
+"""Stations, clients and their commands need none of the modules and calls that Windows lacks, and
+no process needs an optional feature of the system."""
 
+import asyncio
 import json
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -8,7 +11,9 @@ from pathlib import Path
 import pytest
 
 from refbank.cli.main import COMMANDS, POSIX_COMMANDS, main
+from refbank.concurrency import run_coroutine
 from refbank.errors import ConflictError
+from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
 from refbank.system import files
 from refbank.testing import LocalCluster
 
@@ -17,6 +22,20 @@ SITE_CUSTOMIZATION = """
 import os, sys
 sys.modules.update(dict.fromkeys(["fcntl", "uvloop"]))
 del os.pread, os.pwrite, os.sched_getaffinity
+"""
+DENIED_FEATURES = """
+import os, resource, socket, psutil
+
+def deny(*arguments):
+    raise PermissionError("denied")
+
+for name in "TCP_NOTSENT_LOWAT", "TCP_INFO", "TCP_KEEPIDLE":
+    vars(socket).pop(name, None)
+for name in "nice", "setpriority", "memfd_create", "posix_fadvise", "posix_fallocate":
+    setattr(os, name, deny)
+os.sched_setaffinity = os.sched_setscheduler = deny
+del os.sched_getaffinity  # Numba cannot be imported if it is denied.
+resource.setrlimit = psutil.virtual_memory = deny
 """
 
 
@@ -43,6 +62,29 @@ def run_python(cluster, tmp_path, monkeypatch):
 
 def test_station_scores_on_both_paths(cluster, run_python):
     assert run_python(CHECK_SCRIPT, cluster.client_config_path).count("PASS") == 6
+
+
+@pytest.mark.parametrize("customization", ["", DENIED_FEATURES], ids=["as_built", "denied"])
+def test_node_and_station_need_no_optional_feature(customization, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(customization)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with LocalCluster(tmp_path / "cluster", 1, tls=True) as cluster:
+        command = [sys.executable, CHECK_SCRIPT, cluster.client_config_path]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert result.stdout.count("PASS") == 6, result.stdout + result.stderr
+
+
+def test_pacer_survives_a_connection_that_its_event_loop_has_closed():
+    async def close_connection():
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            _, writer = await asyncio.open_connection(*server.getsockname())
+            pacer = LinkPacer(writer.get_extra_info("socket"), "host", BaseDelays())
+            writer.close()
+            await writer.wait_closed()
+        assert pacer.adjust_rate() > 0
+        pacer.close()
+
+    run_coroutine(close_connection())
 
 
 def test_client_commands_load_and_call_the_cluster(cluster, run_python, tmp_path):

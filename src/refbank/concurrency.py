@@ -5,18 +5,36 @@ from __future__ import annotations
 import asyncio
 import random
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
+
+from refbank.thread_pool import ThreadPool
 
 T = TypeVar("T")
+_IO_THREAD_COUNT = 32
 
 
 def create_event_loop() -> asyncio.AbstractEventLoop:
-    """Return uvloop's loop, or the standard one where uvloop is not installed, as on Windows."""
+    """Return uvloop's loop, or the standard one where uvloop is not available, as on Windows.
+
+    Its `asyncio.to_thread` also works after the program's main thread has returned.
+    """
+    # On the main thread, Windows' loop would replace the program's signal wakeup descriptor.
+    with ThreadPool(1, "refbank-loop") as creator:
+        return creator.submit(_create_loop_with_pool).result()
+
+
+def _create_loop_with_pool() -> asyncio.AbstractEventLoop:
+    pool = ThreadPool(_IO_THREAD_COUNT, "refbank-io")
+    loop: Any
     try:
         import uvloop
-    except ImportError:
-        return asyncio.new_event_loop()
-    return uvloop.new_event_loop()
+    except (ImportError, RuntimeError):  # It cannot be imported once the main thread has returned.
+        loop = asyncio.new_event_loop()
+        loop._default_executor = pool  # The setter accepts only a ThreadPoolExecutor.
+    else:
+        loop = uvloop.new_event_loop()
+        loop.set_default_executor(pool)
+    return cast(asyncio.AbstractEventLoop, loop)
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:

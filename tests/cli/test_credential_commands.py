@@ -19,3 +19,13 @@ def test_administrator_gets_no_scoring_only_endpoint(admin_cli, shared_cluster, 
         admin_cli.read_text("credential", "create", role, "--role", role, "--site", "main")
         config = read_config_file(tmp_path / role / "client.toml", ClientConfig)
         assert list(config.endpoints) == expected
+
+
+def test_only_a_station_may_replicate_by_default(admin_cli):
+    for subject, options, expected in (
+        ("protected", (), True),
+        ("restricted", ("--no-replicate",), False),
+        ("viewer", ("--role", "reader"), False),
+    ):
+        result = admin_cli.read_json("credential", "create", subject, *options)
+        assert result["credential"]["may_replicate"] is expected

@@ -47,8 +47,13 @@ def create_credential(
         ),
     ] = None,
     may_replicate: Annotated[
-        bool, typer.Option("--may-replicate", help="Let it hold replicas, to score at the station.")
-    ] = False,
+        bool | None,
+        typer.Option(
+            "--may-replicate/--no-replicate",
+            help="Let it hold replicas, so that a station inspects through an outage.",
+            show_default="on for a station",
+        ),
+    ] = None,
     site: Annotated[
         str | None, typer.Option(help="The station's plant, whose nodes it prefers.")
     ] = None,
@@ -60,6 +65,8 @@ def create_credential(
     as_json: JsonOption = False,
 ) -> None:
     """Issue a credential, and write client.toml and ca.crt for its holder."""
+    if may_replicate is None:
+        may_replicate = role == "station"
     directory = output_directory or Path(validate_name(subject, "subject"))
     config_path, certificate_path = directory / "client.toml", directory / "ca.crt"
     for path in (config_path, certificate_path):

@@ -56,6 +56,11 @@ def _run_event_loop(loop: asyncio.AbstractEventLoop, async_client: AsyncClient) 
     loop.close()
 
 
+def _stop_event_loop(loop: asyncio.AbstractEventLoop, process_id: int) -> None:
+    if os.getpid() == process_id:
+        loop.call_soon_threadsafe(loop.stop)
+
+
 class Client:
     """A thread-safe client. See AsyncClient for the methods."""
 
@@ -78,7 +83,7 @@ class Client:
             daemon=True,
         )
         self._thread.start()
-        self._finalizer = weakref.finalize(self, self._loop.call_soon_threadsafe, self._loop.stop)
+        self._finalizer = weakref.finalize(self, _stop_event_loop, self._loop, self._process_id)
 
     @classmethod
     def from_config(cls, path: Path | str) -> Self:
@@ -91,6 +96,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        if os.getpid() != self._process_id:  # The parent process still uses the connections.
+            return
         with self._lock:
             self._finalizer()
         self._thread.join()

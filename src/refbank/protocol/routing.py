@@ -17,16 +17,15 @@ version that uses the router.
 
 from __future__ import annotations
 
-import functools
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.forks import cached_property
 from refbank.formats import check_format_version
 from refbank.protocol.limits import MAX_SHARD_COUNT
 from refbank.protocol.npy import decode_array, encode_array
+from refbank.thread_pool import ThreadPool
 from refbank.vectors import MAX_MAGNITUDE, Distances, Vectors
 
 ROUTER_FORMAT_VERSION = 1
@@ -69,7 +68,7 @@ def _assign_cells(
         cells[block] = np.add(scores, terms, out=scores).argmin(axis=1)
 
     if len(centers) > 1:
-        with ThreadPoolExecutor(thread_count) as executor:
+        with ThreadPool(thread_count, "refbank-routing") as executor:
             list(executor.map(assign_block, range(0, len(vectors), _BLOCK_ROW_COUNT)))
     return cells
 
@@ -133,7 +132,7 @@ class Router:
         self._heights = np.full(len(centers), heights, np.float32)
         self._used_shards, self._first_cells = np.unique(cell_shards, return_index=True)
 
-    @functools.cached_property
+    @cached_property
     def _bound_terms(self) -> tuple[Vectors, Distances, Distances, Vectors]:
         """The score matrix, e_c(0) and g |c| of each cell, and 1 / slope in t of each pair."""
         centers = self._centers.astype(np.float64)

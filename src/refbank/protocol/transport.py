@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
@@ -27,6 +26,7 @@ from refbank.protocol.identity import (
 )
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
+from refbank.system.sockets import set_optional_option
 
 T = TypeVar("T")
 Chunks = Sequence[bytes | memoryview]
@@ -81,10 +81,9 @@ def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     unreachable, so without probes a caller that is waiting for a reply would wait forever.
     """
     result = socket.socket(*address[:3])
-    result.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    set_optional_option(result, "SO_KEEPALIVE", 1)
     for name, value in _KEEPALIVE_OPTIONS.items():
-        with contextlib.suppress(AttributeError, OSError):  # Not every system has each option.
-            result.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        set_optional_option(result, name, value)
     return result
 
 

@@ -4,16 +4,16 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from refbank.system.cores import lower_thread_priority
+from refbank.thread_pool import ThreadPool
 
 T = TypeVar("T")
 
 
-def create_low_priority_executor(name: str) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(4, name, lower_thread_priority)
+def create_low_priority_executor(name: str) -> ThreadPool:
+    return ThreadPool(4, name, lower_thread_priority)
 
 
 _executor = create_low_priority_executor("loader")

@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from refbank.errors import NotFoundError, UnavailableError
+from refbank.forks import reset_after_forks
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
@@ -70,6 +71,14 @@ class PriorityGate:
 
 _gate = PriorityGate()
 _background_executor = create_low_priority_executor("background-search")
+
+
+def _replace_gate() -> None:
+    global _gate
+    _gate = PriorityGate()
+
+
+reset_after_forks(_replace_gate)
 
 
 def _run_search(search: Callable[[], T], cancellation: Cancellation, options: CallOptions) -> T:

@@ -51,7 +51,7 @@ def _configure_process() -> None:
     faulthandler.enable()  # A crash in native code would otherwise leave nothing in the log.
     threadpool_limits(1)  # Idle BLAS threads spin, and the node has its own threads.
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError):
+    with contextlib.suppress(OSError, ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     if platform.libc_ver()[0] == "glibc":
         # Request buffers are then reused instead of being mapped and zeroed for each request.

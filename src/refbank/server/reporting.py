@@ -50,7 +50,7 @@ def measure_processes() -> tuple[float, int]:
     """Return the CPU seconds and resident bytes of this process and all of its children."""
     cpu_seconds, resident_bytes = 0.0, 0
     for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(psutil.Error):
             cpu_seconds += sum(process.cpu_times()[:4])  # with children that have exited
             resident_bytes += process.memory_info().rss
     return cpu_seconds, resident_bytes

@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import functools
 import logging
+import os
 import shutil
 import threading
 import time
@@ -141,6 +142,7 @@ class Station:
         )
         self._clock, self._sync_lock, self._is_closed = clock, threading.Lock(), False
         self._min_patch_count = min_patch_count
+        self._process_id = os.getpid()
         self._outcomes = OutcomeWindow()
         directory = Path(state_directory).absolute()
         with contextlib.ExitStack() as stack:
@@ -208,6 +210,7 @@ class Station:
                 raise
             shutil.rmtree(directory / "replica", ignore_errors=True)
             mode, reason = "cluster", str(error)
+            logger.warning("without a replica, an outage stops this station: %s", error)
         return ScoringPaths(mode, reason, self._floor, scorer, replica)
 
     def _check_or_adopt_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
@@ -253,6 +256,8 @@ class Station:
 
     def close(self) -> None:
         """Wait for a running sync, then release the state directory. The client stays open."""
+        if os.getpid() != self._process_id:  # The parent process still uses the state.
+            return
         self._is_closed = True
         if self._paths.replica is not None:  # Otherwise the cluster takes it to be cut off.
             self._reports.request_report()
@@ -260,6 +265,8 @@ class Station:
             self._resources.close()
 
     def _check_open(self) -> None:
+        if os.getpid() != self._process_id:
+            raise InvalidInputError("this Station belongs to a parent process; create a new one")
         if self._is_closed:
             raise InvalidInputError("this Station is closed")
 
@@ -317,6 +324,7 @@ class Station:
         the next sync, and `get_state().last_sync_error` gives the cause. An upload that is held
         for review is listed in `get_state().held_uploads`. Other errors are raised.
         """
+        self._check_open()  # A forked child may have inherited the lock while it was held.
         with self._sync_lock:
             self._check_open()
             scorer = SyncScorer(self._paths, self._bank.client, self.part_type)

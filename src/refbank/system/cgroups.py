@@ -75,9 +75,11 @@ def read_memory_limits() -> tuple[float, float]:
             if not (text := _read_text(directory / limit_name).strip()).isdigit():
                 continue
             lines = _read_text(directory / "memory.stat").splitlines()
-            cache_keys = (f"{prefix}active_file", f"{prefix}inactive_file")
-            cache_bytes = sum(int(size) for key, size in map(str.split, lines) if key in cache_keys)
+            sizes = {key: int(size) for key, size in map(str.split, lines)}
+            cache_bytes = sum(sizes.get(f"{prefix}{age}_file", 0) for age in ("active", "inactive"))
             used_bytes = max(int(_read_text(directory / usage_name) or 0) - cache_bytes, 0)
-            limit_bytes = min(limit_bytes, int(text))
-            available_bytes = min(available_bytes, max(int(text) - used_bytes, 0))
+            # Version 1 reports there the limit of an ancestor that a container cannot see.
+            level_bytes = min(int(text), sizes.get("hierarchical_memory_limit", math.inf))
+            limit_bytes = min(limit_bytes, level_bytes)
+            available_bytes = min(available_bytes, max(level_bytes - used_bytes, 0))
     return limit_bytes, available_bytes

@@ -14,6 +14,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.forks import reset_after_forks
 
 try:
     import fcntl
@@ -24,6 +25,8 @@ _IS_WINDOWS = sys.platform == "win32"
 _O_OBTAIN_DIR = 0x2000  # lets the C runtime of Windows open a directory
 _OPEN_FILE_RETRY_DELAYS_SECONDS = (0.01, 0.02, 0.05, 0.1, 0.3, 0.5)
 LOCK_FILE_NAME = "lock"
+
+_lock_descriptors: set[int] = set()
 
 
 def sync_file(path: Path) -> None:
@@ -88,14 +91,31 @@ def _acquire_lock(stack: contextlib.ExitStack, directory: Path, uses_file: bool)
         descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
     else:
         descriptor = os.open(directory, os.O_RDONLY)
-    stack.callback(os.close, descriptor)
+    _lock_descriptors.add(descriptor)
+    stack.callback(_release_lock, descriptor, os.getpid())
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
-    # A forked child shares the lock, and closing the descriptor alone would not release it.
-    stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
     return True
+
+
+def _release_lock(descriptor: int, process_id: int) -> None:
+    if os.getpid() == process_id:
+        _lock_descriptors.remove(descriptor)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A child that was just forked still shares it.
+        finally:
+            os.close(descriptor)
+
+
+def _close_inherited_locks() -> None:
+    """Otherwise a worker that outlives its killed parent would lock out the parent's successor."""
+    while _lock_descriptors:
+        os.close(_lock_descriptors.pop())
+
+
+reset_after_forks(_close_inherited_locks)
 
 
 @contextlib.contextmanager

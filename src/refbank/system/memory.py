@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import sys
 
 import psutil
@@ -9,12 +10,22 @@ import psutil
 from refbank.system.cgroups import read_memory_limits
 
 
+def _read_machine_memory() -> tuple[int, int]:
+    """Return the total and the available bytes."""
+    try:
+        memory = psutil.virtual_memory()
+    except OSError:  # systemd's ProcSubset=pid hides /proc/meminfo.
+        total_bytes = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+        return total_bytes, total_bytes // 2
+    return memory.total, memory.available
+
+
 def read_total_memory_bytes() -> int:
-    return int(min(psutil.virtual_memory().total, read_memory_limits()[0]))
+    return int(min(_read_machine_memory()[0], read_memory_limits()[0]))
 
 
 def read_available_memory_bytes() -> int:
-    return int(min(psutil.virtual_memory().available, read_memory_limits()[1]))
+    return int(min(_read_machine_memory()[1], read_memory_limits()[1]))
 
 
 def release_free_memory() -> None:

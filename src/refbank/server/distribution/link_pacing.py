@@ -5,13 +5,14 @@ TCP alone fills the queue until packets are lost, which delays every part that s
 
 from __future__ import annotations
 
-import contextlib
 import socket
 import struct
 import sys
 import time
 from dataclasses import dataclass
 from typing import Any
+
+from refbank.system.sockets import set_optional_option
 
 TARGET_DELAY_SECONDS = 0.020
 _INITIAL_BYTES_PER_SECOND = 2e6
@@ -25,7 +26,7 @@ _BASE_DELAY_LIFETIME_SECONDS = 600.0
 # A delay that outlasts the minimum rate for this long is not the transfer's own, but the path's.
 _PATH_CHANGE_SECONDS = 5.0
 _UNSENT_BYTES = 2**19
-_SO_MAX_PACING_RATE, _UNLIMITED_RATE = 47, -1
+_UNLIMITED_RATE = -1
 # Linux's tcp_info: tcpi_snd_mss, tcpi_rtt in microseconds, and tcpi_bytes_acked.
 _TCP_INFO = struct.Struct("=16xI48xI48xQ")
 
@@ -87,20 +88,21 @@ class LinkPacer:
         self._socket, self._host, self._base_delays = connection, host, base_delays
         self._pace, self._acknowledged_bytes = Pace(), -1
         self._sampled_at = self._due_at = self._was_fast_at = time.monotonic()
-        self._set_options(int(self._pace.bytes_per_second), _UNSENT_BYTES)
+        if sys.platform == "linux":
+            self._set_options(int(self._pace.bytes_per_second), _UNSENT_BYTES)
 
     def _set_options(self, rate: int, unsent_bytes: int) -> None:
-        if sys.platform == "linux":
-            with contextlib.suppress(OSError):  # The peer may have disconnected.
-                self._socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, unsent_bytes)
+        set_optional_option(self._socket, "SO_MAX_PACING_RATE", rate)
+        set_optional_option(self._socket, "TCP_NOTSENT_LOWAT", unsent_bytes)
 
     def adjust_rate(self) -> float:
         """Return the seconds until the next call is due."""
         now = time.monotonic()
         if sys.platform == "linux" and now >= self._due_at:
-            with contextlib.suppress(OSError, struct.error):
+            try:
                 self._sample_socket(now)
+            except (AttributeError, OSError, ValueError, struct.error):
+                self.close()  # Without samples, the rate would never rise.
         return max(self._due_at - now, _MIN_INTERVAL_SECONDS)
 
     def _sample_socket(self, now: float) -> None:
@@ -126,4 +128,5 @@ class LinkPacer:
         self._due_at = now + interval_seconds
 
     def close(self) -> None:
-        self._set_options(_UNLIMITED_RATE, 0)
+        if sys.platform == "linux":
+            self._set_options(_UNLIMITED_RATE, 0)

@@ -68,7 +68,8 @@ async def open_tls_proxy(
 
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # A client that loses power never closes its connection.
-        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        with contextlib.suppress(OSError):
+            writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         if await is_allowed(writer.get_extra_info("ssl_object").getpeercert(binary_form=True)):
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(str(socket_path))
             await asyncio.gather(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pickle
 import pkgutil
@@ -24,7 +25,8 @@ def _exit_with_parent(parent_id: int) -> None:
 
 
 def main() -> None:
-    os.nice(_NICENESS)
+    with contextlib.suppress(AttributeError, OSError):
+        os.nice(_NICENESS)
     threading.Thread(target=_exit_with_parent, args=(int(sys.argv[1]),), daemon=True).start()
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)

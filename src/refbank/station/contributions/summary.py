@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 
@@ -16,6 +15,7 @@ from refbank.search.cpu.runtime.threads import map_in_threads, redirect_threads
 from refbank.station.contributions.reference_set import PatchState, ReferenceSet, Segment
 from refbank.system.cores import lower_thread_priority
 from refbank.system.memory import read_available_memory_bytes
+from refbank.thread_pool import ThreadPool
 from refbank.vectors import Vectors
 
 POOL_BYTES = 128 * 2**20  # of the candidates that one greedy run sees, at least
@@ -41,7 +41,7 @@ def choose_pool_size(dimension: int, available_bytes: int) -> int:
 def _use_low_priority_threads(thread_count: int) -> Iterator[None]:
     """Run the search's parallel work on threads that yield to live parts."""
     with (
-        ThreadPoolExecutor(thread_count, "refbank-summary", lower_thread_priority) as executor,
+        ThreadPool(thread_count, "refbank-summary", lower_thread_priority) as executor,
         redirect_threads(executor.map),
     ):
         yield

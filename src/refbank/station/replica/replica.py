@@ -15,7 +15,7 @@ from typing import Any, Protocol
 
 import msgspec
 
-from refbank.concurrency import gather_or_cancel, retry_with_backoff
+from refbank.concurrency import create_event_loop, gather_or_cancel, retry_with_backoff
 from refbank.errors import (
     AuthenticationError,
     ForeignClusterError,
@@ -125,7 +125,7 @@ class StationReplica:
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
         self._changed, self._update_lock = threading.Condition(), asyncio.Lock()
         self._status = ReplicaStatus(behind_since=time.monotonic())
-        self._loop = asyncio.new_event_loop()
+        self._loop = create_event_loop()
         self._listener: asyncio.Future[VersionListener] = self._loop.create_future()
         self._task = self._loop.create_task(self._follow_forever())
         self._thread = threading.Thread(target=self._run_loop, name="refbank-replica", daemon=True)

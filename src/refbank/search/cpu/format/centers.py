@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -11,6 +10,7 @@ from numba import float32, int8, int32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.layout import (
     CENTER_CODES,
     CODE_OFFSET,

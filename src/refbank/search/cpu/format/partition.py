@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -12,6 +11,7 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import (
     CELL,

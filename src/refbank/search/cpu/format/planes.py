@@ -11,7 +11,6 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import pairwise
 from typing import Any
 
@@ -20,6 +19,7 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
     CENTER_BUFFERS,

@@ -5,8 +5,8 @@ from __future__ import annotations
 import threading
 import weakref
 from collections.abc import Sequence
-from functools import cached_property
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.homes import NO_HOMES
 from refbank.search.cpu.format.layout import SUBINDEX
 from refbank.search.cpu.format.subindex import Subindex, group_subindexes

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields, replace
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import (
     CELL,

@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
-import hashlib
 from collections.abc import Callable
-from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 from llvmlite import binding
 from numba import config, njit
 from numba.core.codegen import get_host_cpu_features
+from numba.core.compiler_lock import global_compiler_lock
 
-from refbank.search.cpu.runtime.kernel_cache import KernelCacheFiles
+from refbank.forks import hold_during_forks
+from refbank.search.cpu.runtime.kernel_cache import KernelCache
 
 Kernel = Callable[..., Any]
 
@@ -52,29 +51,18 @@ def detect_instruction_set() -> str:
 
 
 INSTRUCTION_SET = detect_instruction_set()
-_CACHE_KEY = hashlib.sha256(
-    b"".join(path.read_bytes() for path in sorted(Path(__file__).parents[2].rglob("*.py")))
-    + _CPU_FEATURES.encode()
-).hexdigest()[:12]
 # Kernels allocate nothing, so they need no reference counting.
 _OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
+hold_during_forks(global_compiler_lock)
+
 
 def compile_cached(function: Kernel, **options: Any) -> Kernel:
-    """Compile `function` on its first call from Python. It releases the GIL.
-
-    Numba invalidates its cache only when the function's own file changes. The cache file is
-    named after `__qualname__`, so the suffix makes it depend on this package and on the CPU.
-    """
-    function.__qualname__ += f"_{_CACHE_KEY}"
+    """Compile `function` on its first call from Python. It releases the GIL."""
+    cache = KernelCache(function)
+    function.__qualname__ += f"_{cache.digest[:12]}"  # Its symbols are named after this.
     dispatcher = njit(nogil=True, **options)(function)
-    with suppress(RuntimeError):  # No cache directory is writable, so each process compiles.
-        dispatcher.enable_caching()
-        dispatcher._cache._cache_file = KernelCacheFiles(
-            Path(dispatcher.stats.cache_path),
-            function.__qualname__,
-            Path(function.__code__.co_filename),
-        )
+    dispatcher._cache = cache
     kernel: Kernel = dispatcher
     return kernel
 

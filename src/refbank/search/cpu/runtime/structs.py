@@ -12,7 +12,6 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -24,6 +23,7 @@ from numba.extending import intrinsic, models, register_model, type_callable
 from numba.np.numpy_support import as_dtype
 from numpy.typing import DTypeLike, NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.runtime.compiler import Kernel
 
 # Annotations of values that exist only in compiled code.

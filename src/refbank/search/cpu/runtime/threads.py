@@ -2,15 +2,13 @@
 
 from __future__ import annotations
 
-import functools
-import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from threadpoolctl import ThreadpoolController
+from refbank.system.blas import limit_blas_threads as limit_blas_threads
+from refbank.thread_pool import ThreadPool
 
 # About a millisecond of work on rows, which repays handing it to a thread.
 MIN_THREAD_ROWS = 2048
@@ -19,17 +17,14 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 _pools = threading.local()
-_blas_lock = threading.Lock()
-_blas_limit = ExitStack()
-_blas_user_count = 0
 
 
-def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+def _get_executor(thread_count: int) -> ThreadPool:
     """Return the calling thread's own pool, whose threads inherit its priority and end with it."""
-    key = os.getpid(), thread_count
-    if getattr(_pools, "key", None) != key:
-        _pools.key, _pools.executor = key, ThreadPoolExecutor(thread_count, "refbank-search")
-    executor: ThreadPoolExecutor = _pools.executor
+    if getattr(_pools, "thread_count", None) != thread_count:
+        _pools.thread_count = thread_count
+        _pools.executor = ThreadPool(thread_count, "refbank-search")
+    executor: ThreadPool = _pools.executor
     return executor
 
 
@@ -79,25 +74,3 @@ def run_in_ranges(
     map_in_threads(
         lambda start: function(start, min(start + size, count)), range(0, count, size), thread_count
     )
-
-
-@functools.cache
-def _get_controller() -> Any:
-    return ThreadpoolController()
-
-
-@contextmanager
-def limit_blas_threads() -> Iterator[None]:
-    """Keep BLAS single-threaded. The limit is process-wide, so the last user restores it."""
-    global _blas_user_count
-    with _blas_lock:
-        if _blas_user_count == 0:
-            _blas_limit.enter_context(_get_controller().limit(limits=1, user_api="blas"))
-        _blas_user_count += 1
-    try:
-        yield
-    finally:
-        with _blas_lock:
-            _blas_user_count -= 1
-            if _blas_user_count == 0:
-                _blas_limit.close()

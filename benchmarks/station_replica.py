@@ -48,6 +48,7 @@ worker = SimpleNamespace()  # the state of a worker process
 def open_station(endpoints, token, directory):
     client = Client(endpoints, token)
     options = {"station_id": "s", "scoring": "local", "thread_count": THREAD_COUNT}
+    options["trust_stored_version"] = True  # It restarts without a network.
     worker.station = Station(client, PART_TYPE, state_directory=directory, **options)
     worker.station.wait_until_ready(TIMEOUT_SECONDS)
     return os.getpid()

@@ -290,7 +290,7 @@ def check_plant_node(cluster, admin, version):
         wait_until(is_refused)
 
 
-@pytest.mark.parametrize("scoring", ["cluster", "local"])
+@pytest.mark.parametrize("scoring", ["auto", "cluster", "local"])
 def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp_path, scoring):
     options = {"nodes": PLANT_NODES, "config_overrides": OVERRIDES}
     with LocalCluster(tmp_path / "cluster", **options) as cluster:
@@ -307,12 +307,9 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                 with connect_to_nodes(cluster, [0]) as admin:
                     wait_until(lambda: list_foreign_nodes(admin) == ["node-1"])
                     assert not is_live(admin, 1)
-                    if scoring == "cluster":
-                        wait_until(
-                            lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
-                        )
-                    else:  # Only one of the two endpoints is foreign.
-                        assert station.inspect_part(DEFECT).reason is None
+                    wait_until(
+                        lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None
+                    )
                     run_on_cluster(cluster, "restore", tmp_path / backup_name, "--keep-credentials")
                     if len(cluster_ids) == 2:
                         run_on_cluster(cluster, "backup", tmp_path / "second")
@@ -380,8 +377,9 @@ def test_scoring_disk_under_a_new_bundle_waits_and_adopts_the_restored_cluster(
         new.close()
 
 
-def test_station_and_backup_directory_name_a_rebuilt_cluster(tmp_path):
-    options = {"station_id": "s", "state_directory": tmp_path / "station", "scoring": "cluster"}
+@pytest.mark.parametrize("scoring", ["auto", "cluster"])
+def test_station_and_backup_directory_name_a_rebuilt_cluster(tmp_path, scoring):
+    options = {"station_id": "s", "state_directory": tmp_path / "station", "scoring": scoring}
     with LocalCluster(tmp_path / "cluster", 1) as cluster:
         client = cluster.create_client()
         publish_vectors(client, sample_vectors(1), 1)

@@ -118,6 +118,7 @@ class TestStationReplicas:
             "lose_sharing_station",
             "corrupt_running_replicas",
             "restore_line_disk",
+            "restore_line_disk_without_quorum",
             "revoke_line_credential",
             "serve_wrong_bytes_to_line",
         ]

@@ -388,3 +388,39 @@ async def test_gateway_does_not_pass_on_the_refusal_of_its_frame():
             await request_shard_scores(
                 transport, "url", request, np.ones((1, 4), "f4"), options=CallOptions(caller=caller)
             )
+
+
+@pytest.mark.parametrize(
+    ("has_own_key", "age_ms", "has_own_node", "expected"),
+    [
+        (True, -1, False, True),
+        (False, -1, False, False),
+        (True, 1, False, False),
+        (True, -1, True, False),
+    ],
+    ids=["rebuilt", "unsigned", "earlier cluster", "own quorum answers"],
+)
+async def test_one_endpoint_ends_a_replica_only_with_a_later_signed_identity(
+    shared_cluster, published_bank, tmp_path, has_own_key, age_ms, has_own_node, expected
+):
+    key = shared_cluster.directory.keys.read_signing_key() if has_own_key else SigningKey("other")
+
+    async def send_identity(_):
+        header = encode_identity(other, [sign_lineage(key, other)])
+        return web.Response(headers={CLUSTER_HEADER: header})
+
+    application = web.Application()
+    application.router.add_get("/{path:.*}", send_identity)
+    async with shared_cluster.create_async_client() as client:
+        own = await client.fetch_cluster_identity()
+    other = ClusterIdentity(cluster_id="other", created_at_ms=own.started_at_ms - age_ms)
+    async with test_utils.TestServer(application) as server:
+        async with test_utils.TestServer(web.Application()) as stopped_server:
+            urls = [str(server.make_url("")), str(stopped_server.make_url(""))]
+        urls += shared_cluster.endpoints[:1] * has_own_node
+        async with AsyncClient(urls, shared_cluster.admin_token) as client:
+            client._connection.cluster.identity = own
+            source = client.create_version_source("published", BlobStore(tmp_path))
+            (outcome,) = await asyncio.gather(source.wait_for_head(None, 0), return_exceptions=True)
+    assert (type(outcome) is errors.ForeignClusterError) == expected
+    assert isinstance(outcome, Exception) != has_own_node

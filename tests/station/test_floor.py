@@ -28,6 +28,7 @@ def open_station(tmp_path):
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
             client.get_manifest.side_effect = UnavailableError("no quorum")
+            client.survey_heads.return_value = (1, "1")
         head = SimpleNamespace(version=head_version, digest=str(head_version))
         client.get_manifest.return_value = head
         client.score_patches.side_effect = map(create_result, scored_versions)

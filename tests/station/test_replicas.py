@@ -146,7 +146,8 @@ def test_line_inspects_and_restarts_with_every_node_down(private_cluster, privat
         stop_nodes(private_cluster)
         before = station.inspect_part(part)
         assert (before.outcome, before.scoring) == ("pass", "local")
-    with line.open_station(scoring=scoring, client=private_cluster.create_client()) as station:
+    client = private_cluster.create_client()
+    with line.open_station(scoring=scoring, client=client, trust_stored_version=True) as station:
         station.wait_until_ready()
         after = station.inspect_part(part)
         assert (after.outcome, after.version) == ("pass", 1)
@@ -437,7 +438,7 @@ def test_crash_during_an_update_leaves_a_version_for_an_outage(cluster, bank_lin
     with (
         socket.create_server(("127.0.0.1", 0)) as silent,
         Client([f"http://127.0.0.1:{silent.getsockname()[1]}"], token) as client,
-        line.open_station(client=client) as station,
+        line.open_station(client=client, trust_stored_version=True) as station,
     ):
         station.wait_until_ready()
         verdict = station.inspect_part(part)

@@ -189,7 +189,7 @@ def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_l
         assert station.inspect_part(part).outcome == "pass"
 
 
-def test_a_running_replica_is_refused_once_most_endpoints_are_rebuilt(clientless_line, tmp_path):
+def test_a_running_replica_is_refused_by_one_endpoint_with_its_keys(clientless_line, tmp_path):
     line, part = clientless_line, clientless_line.sample_patches(20)
     with LocalCluster(tmp_path / "own", 1) as cluster, LocalCluster(tmp_path / "other", 1) as other:
         line.client = cluster.create_client()
@@ -204,11 +204,14 @@ def test_a_running_replica_is_refused_once_most_endpoints_are_rebuilt(clientless
             station.wait_until_ready()
             station.calibrate_threshold(line.sample_parts(19), 0.05)
 
+            cluster.kill_node(0)
+            other.start_node(0)
+            line.wait_until(lambda: old_id in (station.get_state().replica_error or ""))
+            # The other cluster has other keys, and one endpoint of two is no majority.
+            assert station.inspect_part(part).outcome == "pass"
+
+            other.kill_node(0)
             reinstall_storage_nodes(cluster, [0])
             cluster.start_node(0)
-            line.wait_until(lambda: old_id in (station.get_state().replica_error or ""))
-            assert station.inspect_part(part).outcome == "pass"  # One of two is no majority.
-
-            other.start_node(0)
             line.wait_until(lambda: station.inspect_part(part, timeout_seconds=1).outcome != "pass")
             line.wait_until(lambda: old_id in (station.inspect_part(part).reason or ""))

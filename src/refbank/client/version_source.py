@@ -27,7 +27,7 @@ from refbank.protocol.heads import HeadStatement, read_head_key, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
-from refbank.protocol.transport import NodeUnreachableError
+from refbank.protocol.transport import ForeignNodeError, NodeUnreachableError
 from refbank.replication.downloads import (
     Download,
     RemoteBlob,
@@ -133,6 +133,12 @@ class ClusterVersionSource:
         self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
         raise failure
 
+    def _proves_replacement(self, error: RefbankError) -> bool:
+        """Any node can replay an earlier cluster's signed identity, but not a later one's."""
+        own = self._connection.cluster.identity
+        other = error.signed_identity if isinstance(error, ForeignNodeError) else None
+        return own is not None and other is not None and other.started_at_ms > own.started_at_ms
+
     async def _find_current_head(self, urls: list[str]) -> tuple[str, HeadResponse]:
         """Return the first recently confirmed answer, or else the newest one.
 
@@ -140,6 +146,7 @@ class ClusterVersionSource:
         one timeout and not one for each node. A refusal or another cluster's answer makes a station
         stop using its replica, so it counts only from a majority of the endpoints: a plant's node
         may be outdated or untrusted. A minority's ForeignClusterError is a NodeUnreachableError.
+        Without a recently confirmed answer, one signed identity of a later cluster is enough.
         """
         answers: list[tuple[str, HeadResponse]] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
@@ -166,12 +173,15 @@ class ClusterVersionSource:
                     except RefbankError as error:
                         errors.append(error)
                 if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
+                    errors.clear()
                     break
                 if 2 * len(refusals.keys() & self._endpoints) > len(set(self._endpoints)):
                     raise next(error for url, error in refusals.items() if url in self._endpoints)
         finally:
             for task in tasks:
                 task.cancel()
+        if proof := next(filter(self._proves_replacement, errors), None):
+            raise ForeignClusterError(str(proof))
         if not answers:
             raise select_error(errors)
         return max(answers, key=lambda item: (item[1].version, -_get_age_seconds(item[1])))
@@ -192,8 +202,12 @@ class ClusterVersionSource:
                 raise
             return await self._find_current_head(other_urls)
         if _get_age_seconds(head) > _STALE_SECONDS and head.version <= known_version:
-            with contextlib.suppress(UnavailableError):
+            try:
                 other_url, other = await self._find_current_head(other_urls)
+            except UnavailableError as error:
+                if type(error) is ForeignClusterError:
+                    raise
+            else:
                 if _get_age_seconds(other) < _STALE_SECONDS or other.version > head.version:
                     self._penalize_node(url, _MAX_POLL_SECONDS)
                     return other_url, other

@@ -139,16 +139,15 @@ def sign_lineage(key: SigningKey, identity: ClusterIdentity) -> str:
 
 
 @functools.lru_cache(maxsize=16)
-def verify_lineage(public_key: str, cluster_header: str) -> bool:
-    """Return whether the cluster has signed the restores that the header claims, if any.
+def verify_identity(public_key: str, cluster_header: str) -> bool:
+    """Return whether a storage node has signed the header's identity, with its restores.
 
-    A restore makes a station discard its versions, so no scoring-only node may invent one.
+    A restore makes a station discard its versions, and a rebuilt cluster stops its verdicts, so no
+    scoring-only node may invent either.
     """
     identity = _decode_identity(cluster_header, _SignedIdentity)
     message = _encode_lineage(identity)
-    return not identity.ancestors or any(
-        verify_signature(public_key, "lineage", message, s) for s in identity.signatures[:4]
-    )
+    return any(verify_signature(public_key, "lineage", message, s) for s in identity.signatures[:4])
 
 
 def encode_identity(identity: ClusterIdentity, signatures: Sequence[str] = ()) -> str:

@@ -22,7 +22,7 @@ from refbank.protocol.identity import (
     CLUSTER_ID_HEADER,
     ClusterIdentity,
     read_cluster_header,
-    verify_lineage,
+    verify_identity,
 )
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
@@ -61,6 +61,8 @@ class NodeUnreachableError(errors.UnavailableError):
 
 class ForeignNodeError(errors.ForeignClusterError, NodeUnreachableError):
     """A node of another cluster answered. Callers fail over as if it had not."""
+
+    signed_identity: ClusterIdentity | None = None  # if this token's issuer has signed the node's
 
 
 class ClusterGuard(Protocol):
@@ -191,14 +193,19 @@ class Transport:
         self, url: str, response: aiohttp.ClientResponse, *, is_forwarded: bool = False
     ) -> None:
         observed = read_cluster_header(response.headers)
-        key = self._public_key
-        if key and observed and not verify_lineage(key, response.headers[CLUSTER_HEADER]):
+        key, header = self._public_key, response.headers.get(CLUSTER_HEADER, "")
+        if key and observed and observed.ancestors and not verify_identity(key, header):
             if response.status == errors.AuthenticationError.http_status:  # It has another key.
                 await _raise_for_status(url, response)
             raise NodeUnreachableError(f"{url} claims a restore that the cluster has not signed")
         # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.
         if self._guard is not None and (observed is not None or response.status < 500):
-            self._guard.check_node(url, observed)
+            try:
+                self._guard.check_node(url, observed)
+            except ForeignNodeError as error:
+                if key and observed and verify_identity(key, header):
+                    error.signed_identity = observed
+                raise
         try:
             await _raise_for_status(url, response)
         except errors.AuthenticationError as error:

@@ -36,11 +36,18 @@ class ClusterBinding:
         self._lock = threading.Lock()
         self.identity = read_state_file(self._path, ClusterIdentity) or fallback
         self.is_refused = False  # the last check found a foreign cluster
+        self._replacement: str | None = None  # describes the cluster that has replaced this one
 
     def store_identity(self, identity: ClusterIdentity) -> None:
         logger.info("the station belongs to cluster_id=%s", identity.cluster_id)
         write_state_file(self._path, identity)
-        self.identity = identity
+        self.identity, self._replacement = identity, None
+
+    def record_replacement(self, description: str | None) -> None:
+        """Until None, an answer from the station's cluster is no proof that it is still in use:
+        a plant's node that is cut off may outlive it."""
+        self._replacement = description
+        self.is_refused = self.is_refused or description is not None
 
     def _refuse_cluster(self, observed: ClusterIdentity | None, description: str) -> None:
         self.is_refused = True
@@ -62,6 +69,8 @@ class ClusterBinding:
                     )
                 if observed is not None:
                     self.store_identity(observed)
+        if (replacement := self._replacement) is not None:
+            raise ForeignClusterError(replacement)
         self.is_refused = False
 
     def check_cluster(self, timeout_seconds: float) -> None:

@@ -41,6 +41,7 @@ from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
+from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
@@ -61,7 +62,6 @@ DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
 DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 INSPECTION_TIMEOUT_SECONDS = 10.0
 _REPORT_TIMEOUT_SECONDS = 2.0
-_OPEN_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
 _MAX_DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 1024
@@ -89,6 +89,7 @@ class Station:
         min_patch_count: int | None = None,
         max_threshold_increase: float = DEFAULT_MAX_THRESHOLD_INCREASE,
         max_seconds_since_confirmation: float | None = None,
+        trust_stored_version: bool = False,
         adopt_cluster_id: str | None = None,
         clock: Callable[[], float] = time.time,
     ) -> None:
@@ -106,6 +107,8 @@ class Station:
         as a share of its lowest value since `calibrate_threshold`.
         No part passes on a version whose last confirmation as the head is unknown or older than
         `max_seconds_since_confirmation`. By default, an outage never stops a running line.
+        The station judges no part until a node has named the current version, since its disk could
+        be an old one. With `trust_stored_version`, it judges on its replica if no node answers.
         `adopt_cluster_id` moves the state to that cluster although it was not restored from the
         state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
@@ -125,6 +128,10 @@ class Station:
             raise InvalidInputError(
                 f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
                 "such as 0.05 for 5%"
+            )
+        if not isinstance(trust_stored_version, bool):  # The text "false" would be true.
+            raise InvalidInputError(
+                f"trust_stored_version={trust_stored_version!r}; expected True or False"
             )
         if scoring not in ("auto", "local", "cluster"):
             raise InvalidInputError(f"scoring={scoring!r}; expected 'auto', 'local' or 'cluster'")
@@ -166,7 +173,16 @@ class Station:
             self._synchronizer = Synchronizer(
                 self._database, self._reference_set, self._binding, limits, clock
             )
+            self._opening_check = OpeningCheck(
+                self._bank,
+                self._binding,
+                self._floor,
+                self._paths,
+                trust_stored_version=trust_stored_version,
+            )
             self._connect_to_cluster(directory, adopt_cluster_id)
+            self._opening_check.start()
+            stack.callback(self._opening_check.close)
             self._reports = ReportSender(self._send_report)
             self._calibrator = Calibrator(
                 directory, self._bank, max_threshold_increase, self._reports.request_report
@@ -179,6 +195,7 @@ class Station:
                 paths=self._paths,
                 floor=self._floor,
                 binding=self._binding,
+                opening_check=self._opening_check,
                 calibrator=self._calibrator,
                 min_patch_count=min_patch_count,
                 request_report=self._reports.request_report,
@@ -215,7 +232,7 @@ class Station:
 
     def _check_or_adopt_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
         try:
-            self._binding.check_cluster(_OPEN_TIMEOUT_SECONDS)
+            self._binding.check_cluster(OPEN_TIMEOUT_SECONDS)
         except ForeignClusterError:
             observed = self._bank.client.get_cluster_identity()
             if observed is None or observed.cluster_id != adopt_cluster_id:
@@ -229,21 +246,15 @@ class Station:
         """A foreign cluster is no error here, since its restore may still be in progress."""
         try:
             self._check_or_adopt_cluster(directory, adopt_cluster_id)
-            self._fetch_dimension(_OPEN_TIMEOUT_SECONDS)
-            # The disk may be an old one, whose floor is below versions that the station has seen.
-            replica, started_at = self._paths.replica, time.monotonic()
-            head = self._floor.advance_to_head(
-                self._get_bank(_OPEN_TIMEOUT_SECONDS),
-                has_replica=replica is not None and replica.has_stored_version,
-            )
-            if replica is not None and head is not None:
-                replica.confirm_head(head.digest, started_at)
+            self._fetch_dimension(OPEN_TIMEOUT_SECONDS)
+            self._opening_check.read_head()
         except ForeignClusterError as error:
             logger.error("%s", error)
             self._synchronizer.last_error = error
             return
         except UnavailableError as error:
             logger.info("the station opens without the cluster's head: %s", error)
+            self._opening_check.record_failure(error)
         self._paths.cluster_scorer.raise_client_floor()
         if self._paths.mode != "local":
             self._bank.client.prepare_scoring(self.part_type)
@@ -294,7 +305,9 @@ class Station:
         cluster otherwise or at the timeout.
         """
         self._check_open()
-        wait_until_ready(self._paths, self._bank, self._get_dimension, timeout_seconds)
+        wait_until_ready(
+            self._paths, self._bank, self._opening_check, self._get_dimension, timeout_seconds
+        )
 
     def _get_dimension(self, timeout_seconds: float) -> int:
         """A usable replica makes the cluster unnecessary."""

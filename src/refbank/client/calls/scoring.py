@@ -7,6 +7,7 @@ import contextlib
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.head_survey import survey_heads
 from refbank.protocol.call_options import Priority, select_priority
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.limits import (
@@ -77,6 +78,12 @@ class ScoringCalls(BaseCalls):
         """Raise UnavailableError as early as `score_patches` with `fail_fast` would."""
         async with self._get_scorer(part_type).reachability.guard_call():
             await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
+
+    async def survey_heads(
+        self, part_type: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> tuple[int, str]:
+        """Return the highest (version, digest) among all nodes that answer. Needs no quorum."""
+        return await survey_heads(self._connection, part_type, self._site, timeout_seconds)
 
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
         """Return when a quorum's head was last seen at most at `version`.

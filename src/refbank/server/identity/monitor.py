@@ -51,8 +51,7 @@ class IdentityMonitor:
 
     def format_header(self) -> str:
         identity = self.get_identity()
-        signatures = self._catalog.list_lineage_signatures(identity) if identity.ancestors else ()
-        return encode_identity(identity, signatures)
+        return encode_identity(identity, self._catalog.list_lineage_signatures(identity))
 
     def create_report(self) -> IdentityReport:
         return IdentityReport(

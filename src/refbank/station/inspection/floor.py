@@ -7,7 +7,6 @@ from pathlib import Path
 
 from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.manifests import Manifest
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -17,21 +16,23 @@ class VersionFloor:
 
     def __init__(self, path: Path) -> None:
         self._path, self._lock, self._write_lock = path, threading.Lock(), threading.Lock()
-        # None if unknown, after a lost disk; version 0 if a quorum confirmed an empty bank.
-        self.value = read_state_file(path, tuple[int, str])
-        self._stored_version = -1 if self.value is None else self.value[0]
+        # None if unknown, after a lost disk; version 0 if the nodes named an empty bank.
+        self.value = self._stored_value = read_state_file(path, tuple[int, str])
 
     @property
     def version(self) -> int:
         return (self.value or (0, ""))[0]
 
+    def _get_stored_version(self) -> int:
+        return (self._stored_value or (-1, ""))[0]
+
     def _store_version(self, version: int, digest: str) -> None:
-        if version > self._stored_version:  # Other verdicts do not wait for the disk.
+        if version > self._get_stored_version():  # Other verdicts do not wait for the disk.
             with self._write_lock:
-                if version > self._stored_version:
+                if version > self._get_stored_version():
                     trigger_failpoint("station-before-floor-write")
                     write_state_file(self._path, (version, digest))
-                    self._stored_version = version
+                    self._stored_value = (version, digest)
 
     def _raise_value(self, version: int, digest: str) -> bool:
         with self._lock:
@@ -54,7 +55,7 @@ class VersionFloor:
     def delete_floor(self) -> None:
         with self._write_lock, self._lock:
             self._path.unlink(missing_ok=True)
-            self.value, self._stored_version = None, -1
+            self.value = self._stored_value = None
 
     def is_above_head(self, bank: PartTypeClient) -> bool:
         """Return whether the head that a quorum confirms is below the floor."""
@@ -66,20 +67,23 @@ class VersionFloor:
             return True
         return head is None or head.version < value[0]
 
-    def advance_to_head(
-        self, bank: PartTypeClient, *, has_replica: bool = False
-    ) -> Manifest | None:
-        """Raise the floor to the head that a quorum confirms, and return that head.
+    def advance_to_head(self, version: int, digest: str, *, has_replica: bool) -> None:
+        """Raise the floor to a head that the nodes have named, and no verdict yet.
 
         With `has_replica`, the stored floor stays where it is. If an outage begins before the
-        replica has caught up, a restart then still finds a version that it may serve.
+        replica has caught up, `trust_stored_version` then still finds a version to serve.
         """
-        if (head := bank.read_head()) is None:
-            self.advance_version(0, "")
-            return None
         if has_replica and self.value is not None:
-            self._raise_value(head.version, head.digest)
+            self._raise_value(version, digest)
         else:
-            self.advance_version(head.version, head.digest)
-        bank.client.raise_floor(bank.part_type, head.version, head.digest)
-        return head
+            self.advance_version(version, digest)
+
+    @property
+    def has_unstored_head(self) -> bool:
+        return self.value is not None and self.value[0] > self._get_stored_version()
+
+    def withdraw_head(self) -> None:
+        """Return to the stored floor, which is at least the version of every verdict."""
+        with self._write_lock, self._lock:
+            if self.has_unstored_head:
+                self.value = self._stored_value

@@ -21,6 +21,7 @@ from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.inspection.calibration import Calibrator, Threshold
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.freshness import check_freshness
+from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.part_shapes import check_grid_width
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
@@ -62,6 +63,7 @@ class Inspector:
     paths: ScoringPaths
     floor: VersionFloor
     binding: ClusterBinding
+    opening_check: OpeningCheck
     calibrator: Calibrator
     min_patch_count: int | None
     request_report: Callable[[], None]
@@ -85,14 +87,14 @@ class Inspector:
                     return verdict
 
         options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
-        # A cluster is foreign only until its restore is complete.
-        if self.binding.is_refused or self.floor.value is None:
-            client.check_reachability(self.bank.part_type, timeout_seconds=timeout_seconds)
-            self.binding.check_cluster(timeout_seconds)
         try:
-            if self.floor.value is None:
-                self.floor.advance_to_head(self.bank.limit_timeout(options))
-            return self.paths.run_on_paths(judge_on_path, options)
+            self.opening_check.require_completion(timeout_seconds)
+            try:
+                return self.paths.run_on_paths(judge_on_path, options)
+            except UnavailableError:
+                if not self.opening_check.withdraw_head_in_outage(options.timeout_seconds or 0.0):
+                    raise
+                return self.paths.run_on_paths(judge_on_path, options)
         except RefbankError:
             # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
             if self.binding.identity and (observed := client.get_cluster_identity()):

@@ -9,6 +9,7 @@ from collections.abc import Callable
 import numpy as np
 
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ReplicaStatus, ScoringMode
@@ -32,6 +33,7 @@ def _should_wait_for_replica(
 def wait_until_ready(
     paths: ScoringPaths,
     bank: PartTypeClient,
+    opening_check: OpeningCheck,
     get_dimension: Callable[[float], int],
     timeout_seconds: float,
 ) -> None:
@@ -52,9 +54,10 @@ def wait_until_ready(
         if has_no_path and status.is_blocked and status.error is not None:
             raise status.error
         try:
-            if has_no_path:
-                raise UnavailableError(status.describe_lag(version))
             seconds = min(max(deadline - now, 1.0), _PROBE_TIMEOUT_SECONDS)
+            opening_check.require_completion(seconds)
+            if paths.mode == "local" and not paths.has_usable_replica():
+                raise UnavailableError(status.describe_lag(version))
             patch = np.zeros((1, get_dimension(seconds)), np.float32)
             dataclasses.replace(bank, timeout_seconds=seconds).score_live_patches(patch)
             return

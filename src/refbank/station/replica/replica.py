@@ -316,9 +316,10 @@ class StationReplica:
             await self._discard_versions()
             raise
         except ForeignClusterError as error:
-            if not isinstance(error, NodeUnreachableError):  # A majority of the endpoints says so.
-                self._binding.is_refused = True
+            if not isinstance(error, NodeUnreachableError):  # It is more than one node's claim.
+                self._binding.record_replacement(str(error))
             raise
+        self._binding.record_replacement(None)
         if notice.cluster != self._binding.identity or self._binding.is_refused:
             await self._check_cluster()
         if get_cluster_id(notice.cluster) != get_cluster_id(self._binding.identity):

@@ -106,6 +106,7 @@ _LINE_FAULTS: list[Fault] = [
     replica_faults.corrupt_stopped_replicas,
     replica_faults.delete_replica_directories,
     replica_faults.restore_line_disk,
+    replica_faults.restore_line_disk_without_quorum,
     replica_faults.revoke_line_credential,
     replica_faults.kill_line_plant_nodes,
     replica_faults.serve_wrong_bytes_to_line,

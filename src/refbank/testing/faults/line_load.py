@@ -37,6 +37,7 @@ class LineConfig(msgspec.Struct, frozen=True, kw_only=True):
     site: str | None
     station_id: str
     scoring: ScoringMode
+    trust_stored_version: bool
     state_directory: str
     history_directory: str
     last_verdict_path: str
@@ -111,6 +112,7 @@ def run_line(config: LineConfig) -> None:
         state_directory=config.state_directory,
         scoring=config.scoring,
         thread_count=2,
+        trust_stored_version=config.trust_stored_version,
         max_threshold_increase=MAX_THRESHOLD_INCREASE,
     )
     for _ in range(_INSPECTING_THREAD_COUNT):

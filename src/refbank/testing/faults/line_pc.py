@@ -51,7 +51,7 @@ class LineStation:
                 timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS,
             )
 
-    def start_process(self) -> None:
+    def start_process(self, *, trust_stored_version: bool = False) -> None:
         line, testbed = self._line, self._line.testbed
         certificate = testbed.cluster.ca_certificate
         config = line_load.LineConfig(
@@ -61,6 +61,7 @@ class LineStation:
             site=line.site,
             station_id=self.station_id,
             scoring=self.scoring,
+            trust_stored_version=trust_stored_version,
             state_directory=str(self.state_directory),
             history_directory=str(testbed.history_directory),
             last_verdict_path=str(self._last_verdict_path),
@@ -180,9 +181,11 @@ class LinePc:
     def replica_stations(self) -> list[LineStation]:
         return [station for station in self.stations if station.scoring != "cluster"]
 
-    def start_stations(self, stations: Sequence[LineStation] = ()) -> None:
+    def start_stations(
+        self, stations: Sequence[LineStation] = (), *, trust_stored_version: bool = False
+    ) -> None:
         for station in stations or self.stations:
-            station.start_process()
+            station.start_process(trust_stored_version=trust_stored_version)
 
     def kill_stations(self, stations: Sequence[LineStation] = ()) -> None:
         for station in stations or self.stations:
@@ -215,7 +218,7 @@ class LinePc:
         """Restart the stations without a network. Each judges parts on the version on its disk."""
         self.kill_stations(stations)
         with self.cut_off():
-            self.start_stations(stations)
+            self.start_stations(stations, trust_stored_version=True)
             for station in stations:
                 station.expect_judgment()
 

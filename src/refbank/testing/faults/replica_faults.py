@@ -139,7 +139,7 @@ def kill_all_under_line(testbed: FaultTestbed) -> None:
         testbed.kill_nodes(testbed.nodes)
         time.sleep(_OUTAGE_SECONDS)
         line.kill_stations()
-        line.start_stations()
+        line.start_stations(trust_stored_version=True)
         for station in line.replica_stations:
             station.expect_judgment()
         testbed.start_nodes(testbed.nodes)
@@ -181,7 +181,7 @@ def switch_scoring_modes(testbed: FaultTestbed) -> None:
             for station, mode in zip(line.stations, [*modes[1:], modes[0]], strict=True):
                 station.scoring = mode
             with line.cut_off():
-                line.start_stations()
+                line.start_stations(trust_stored_version=True)
                 for station in line.stations:  # A replica below the floor must not answer.
                     station.expect_verdict("verdict", lambda _: True)
             line.expect_catching_up()
@@ -228,7 +228,7 @@ def corrupt_stopped_replicas(testbed: FaultTestbed) -> None:
             name = testbed.rng.choice(["floor", "cluster", "calibration"])
             _damage_files(testbed, [station.state_directory / name])
         with line.cut_off():
-            line.start_stations()
+            line.start_stations(trust_stored_version=True)
             for station in line.stations:
                 station.expect_verdict("verdict", lambda _: True)
 
@@ -244,16 +244,54 @@ def delete_replica_directories(testbed: FaultTestbed) -> None:
         line.expect_offline_restart(line.replica_stations)
 
 
-def restore_line_disk(testbed: FaultTestbed) -> None:
+def _restore_old_disk(line: LinePc) -> None:
     """The old disk has a complete replica, of a version below the stations' last verdicts."""
+    line.kill_stations()
+    run_command("cp", "-a", line.disk_directory, backup_directory := line.directory / "backup")
+    line.start_stations()
+    line.expect_catching_up()
+    line.kill_stations()
+    replace_content(line.disk_directory, backup_directory)
+
+
+def restore_line_disk(testbed: FaultTestbed) -> None:
     with run_line_pc(testbed) as line:
-        line.kill_stations()
-        run_command("cp", "-a", line.disk_directory, backup_directory := line.directory / "backup")
+        _restore_old_disk(line)
         line.start_stations()
-        line.expect_catching_up()
-        line.kill_stations()
-        replace_content(line.disk_directory, backup_directory)
-        line.start_stations()
+
+
+def _wait_until_head_is_known(testbed: FaultTestbed, index: int) -> None:
+    """P2 makes an exception for an old disk while every reachable node is stale too."""
+    with audit.require_success("P5", "reading the head"), testbed.create_client([index]) as client:
+        head = client.get_manifest(COLOCATED.name, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
+
+        def list_problems() -> list[str]:
+            version = client.survey_heads(COLOCATED.name)[0]
+            return [f"node {index} has version={version}"] if version < head.version else []
+
+        audit.wait_until_resolved("P5", list_problems)
+
+
+def restore_line_disk_without_quorum(testbed: FaultTestbed) -> None:
+    """The stations open an old disk while no node answers, and again while only one does."""
+    with run_line_pc(testbed) as line:
+        _restore_old_disk(line)
+        with line.cut_off():
+            line.start_stations()
+            for station in line.stations:
+                station.expect_verdict("verdict", lambda _: True)
+            testbed.sleep_randomly(4.0)  # The checker reports any verdict on the old version.
+            line.kill_stations()
+        testbed.expect_recovery()
+        survivor, *others = testbed.rng.sample(list(testbed.nodes), len(testbed.nodes))
+        _wait_until_head_is_known(testbed, survivor)
+        with testbed.allow_lost_quorum():
+            testbed.kill_nodes(others)
+            line.start_stations()
+            for station in line.stations:
+                station.expect_verdict("verdict", lambda _: True)
+            testbed.sleep_randomly(8.0)
+            testbed.start_nodes(others)
 
 
 def fill_line_disk(testbed: FaultTestbed) -> None:
@@ -288,7 +326,7 @@ def revoke_line_credential(testbed: FaultTestbed) -> None:
             targets.wait_until_triggered(armed_path)
             station.kill_process()
         with line.cut_off():
-            station.start_process()
+            station.start_process(trust_stored_version=True)
             if station.expect_verdict("verdict", lambda _: True).score is not None:
                 raise audit.PromiseError("revocation", f"{station.station_id} scores after it")
         blob_directory = station.state_directory / "replica" / "blobs"

@@ -1,0 +1,85 @@
+"""Asks every reachable node for a part type's head, which needs no quorum."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Iterable
+
+from refbank.concurrency import cancel_tasks
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.connection import Connection, format_path
+from refbank.protocol.credentials import may_hold_replica, read_claims, read_public_key
+from refbank.protocol.failover import select_error
+from refbank.protocol.heads import verify_head
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.messages import Route
+from refbank.protocol.replication import HeadResponse
+from refbank.protocol.transport import NodeUnreachableError
+
+_Answer = tuple[tuple[int, str], list[str]]  # a (version, digest), and other nodes to ask
+
+
+async def _request_head(
+    connection: Connection, url: str, part_type: str, site: str | None, timeout_seconds: float
+) -> _Answer:
+    transport, token = connection.transport, connection.token
+    public_key = read_public_key(token)
+    if public_key is None or not may_hold_replica(read_claims(token), part_type):
+        # Without a replica, the caller relies on the nodes for its distances too.
+        path = format_path(part_type, "route")
+        route = await transport.request_json(
+            url, "GET", path, Route, timeout_seconds=timeout_seconds
+        )
+        return (route.version, route.digest), []
+    path = format_path(part_type, "replica", "head")
+    response = await transport.request_json(
+        url, "GET", path, HeadResponse, query={"site": site}, timeout_seconds=timeout_seconds
+    )
+    head, cluster = verify_head(public_key, part_type, response.signed), connection.cluster.identity
+    if cluster is None or not cluster.includes_state(get_cluster_id(head.cluster)):
+        raise UnavailableError(f"{url} sent the signed head of another cluster")
+    return (head.version, head.digest), [source.url for source in response.sources]
+
+
+async def survey_heads(
+    connection: Connection, part_type: str, site: str | None, timeout_seconds: float
+) -> tuple[int, str]:
+    """Return the highest (version, digest) of the endpoints, and of the nodes that those name.
+
+    It waits for every node until the timeout, since the first to answer may be stale. Raises
+    UnavailableError if none answers with a head.
+    """
+    deadline = time.monotonic() + timeout_seconds
+    tasks: dict[str, asyncio.Task[_Answer]] = {}
+    heads: list[tuple[int, str]] = []
+    errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
+
+    def start_requests(urls: Iterable[str]) -> set[asyncio.Task[_Answer]]:
+        seconds = max(deadline - time.monotonic(), 0.0)
+        started = {
+            url: asyncio.create_task(_request_head(connection, url, part_type, site, seconds))
+            for url in set(urls) - tasks.keys()
+        }
+        tasks.update(started)
+        return set(started.values())
+
+    try:
+        pending = start_requests(connection.endpoints)
+        while pending:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                try:
+                    head, urls = task.result()
+                except UnavailableError as error:
+                    errors.append(error)
+                except (RefbankError, ValueError) as error:  # An outdated node may refuse.
+                    errors.append(UnavailableError(f"a node sent no head: {error}"))
+                else:
+                    heads.append(head)
+                    pending |= start_requests(urls)
+    finally:
+        await cancel_tasks(tasks.values())
+    if not heads:
+        raise select_error(errors)
+    return max(heads)

@@ -1,0 +1,129 @@
+"""A station cannot tell whether its disk is an old one, so it asks the nodes before it judges."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import logging
+import random
+import threading
+import time
+
+from refbank.errors import ForeignClusterError, RefbankError, UnavailableError
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.inspection.floor import VersionFloor
+from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.part_type_client import PartTypeClient
+
+OPEN_TIMEOUT_SECONDS = 2.0  # of each request
+_RETRY_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class OpeningCheck:
+    """Raises the floor to the highest head that the nodes know, once. Thread-safe.
+
+    With `trust_stored_version`, the stored floor is enough while no node answers.
+    """
+
+    def __init__(
+        self,
+        bank: PartTypeClient,
+        binding: ClusterBinding,
+        floor: VersionFloor,
+        paths: ScoringPaths,
+        *,
+        trust_stored_version: bool,
+    ) -> None:
+        self._bank = dataclasses.replace(bank, timeout_seconds=OPEN_TIMEOUT_SECONDS)
+        self._binding, self._floor, self._paths = binding, floor, paths
+        self._trusts_stored_version, self._is_complete = trust_stored_version, False
+        self._stopping = threading.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="refbank-opening", daemon=True)
+
+    def start(self) -> None:
+        """Continue in the background, since a node may answer only between two parts."""
+        self._thread.start()
+
+    def close(self) -> None:
+        self._stopping.set()
+        self._thread.join()
+
+    def read_head(self, quorum_timeout_seconds: float = OPEN_TIMEOUT_SECONDS) -> None:
+        """Complete the check, or raise. A quorum's head spares a request to every node."""
+        client, replica, started_at = self._bank.client, self._paths.replica, time.monotonic()
+        is_confirmed = True
+        try:
+            bank = dataclasses.replace(self._bank, timeout_seconds=quorum_timeout_seconds)
+            manifest = bank.read_head()
+            head = (0, "") if manifest is None else (manifest.version, manifest.digest)
+        except UnavailableError:
+            if self._floor.value is None:  # After a lost disk, nothing bounds a stale node's error.
+                raise
+            is_confirmed = False
+            head = client.survey_heads(self._bank.part_type, timeout_seconds=OPEN_TIMEOUT_SECONDS)
+        self._binding.check_identity(client.get_cluster_identity())
+        has_replica = replica is not None and replica.has_stored_version
+        self._floor.advance_to_head(*head, has_replica=has_replica)
+        if replica is not None and is_confirmed and head[0] > 0:
+            replica.confirm_head(head[1], started_at)
+        self._is_complete = True
+
+    def record_failure(self, error: UnavailableError) -> None:
+        """No node of the station's cluster has answered with a head."""
+        is_trusted = self._trusts_stored_version and self._floor.value is not None
+        if is_trusted and not isinstance(error, ForeignClusterError):
+            logger.warning("the station trusts its stored version: %s", error)
+            self._floor.withdraw_head()
+            self._is_complete = True
+
+    def _may_withdraw_head(self) -> bool:
+        is_behind = self._floor.has_unstored_head and not self._paths.has_usable_replica()
+        return self._trusts_stored_version and is_behind
+
+    def withdraw_head_in_outage(self, timeout_seconds: float) -> bool:
+        """Return True if a trusted stored version has replaced a head that is out of reach."""
+        # A caller's short timeout is no evidence of an outage.
+        if timeout_seconds >= OPEN_TIMEOUT_SECONDS and self._may_withdraw_head():
+            try:
+                self._bank.client.check_reachability(
+                    self._bank.part_type, timeout_seconds=OPEN_TIMEOUT_SECONDS
+                )
+            except UnavailableError as error:
+                self.record_failure(error)
+                return not self._floor.has_unstored_head
+        return False
+
+    def require_completion(self, timeout_seconds: float) -> None:
+        """Raise unless the station may judge parts. It sends no request once it may."""
+        # A cluster is foreign only until its restore is complete.
+        if self._is_complete and not self._binding.is_refused:
+            self.withdraw_head_in_outage(timeout_seconds)
+            return
+        try:
+            client = self._bank.client
+            client.check_reachability(self._bank.part_type, timeout_seconds=timeout_seconds)
+            self._binding.check_cluster(timeout_seconds)
+            if not self._is_complete:
+                max_seconds = timeout_seconds if self._floor.value is None else OPEN_TIMEOUT_SECONDS
+                self.read_head(min(timeout_seconds, max_seconds))
+        except UnavailableError as error:
+            if self._is_complete or isinstance(error, ForeignClusterError):
+                raise
+            raise UnavailableError(f"{self._describe_requirement()}: {error}") from error
+
+    def _describe_requirement(self) -> str:
+        if self._floor.value is None:
+            return "a station without a stored version needs the head from a quorum once"
+        return (
+            "the station's disk could be an old one, so it judges no part until a node names the "
+            "current version, unless trust_stored_version=True"
+        )
+
+    def _run_loop(self) -> None:
+        while not self._is_complete or self._may_withdraw_head():
+            if self._stopping.wait(_RETRY_INTERVAL_SECONDS * random.uniform(0.5, 1.5)):
+                return
+            with contextlib.suppress(RefbankError, OSError):  # Each verdict gives the reason.
+                self.require_completion(OPEN_TIMEOUT_SECONDS)

@@ -1,6 +1,7 @@
 """Placement and loading with simulated replicas: 12 banks, and room for 4 on each of 8 nodes."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -140,3 +141,12 @@ def test_restarted_node_plans_as_if_it_still_held_its_banks(simulated_cluster, t
         states[member] = msgspec.structs.replace(states[member], loaded={})
         placement.restore_own_state(tmp_path / "last-state")
         assert placement.get_own_plan() == expected
+
+
+def test_node_that_keeps_failing_to_load_a_head_is_a_problem(simulated_cluster):
+    host, now = simulated_cluster.hosts[MEMBERS[0]], time.monotonic()
+    host._load_failures.record_failure("p0", now - 10, now)
+    host._load_failures.record_failure("p1", now - 1, now)
+    host._loading_since = {"p2": now - 1000, "p3": now - 10}
+    problems = [(problem.kind, problem.subject) for problem in host.list_problems()]
+    assert problems == [("node_replica_stuck", "p0/n0"), ("node_replica_stuck", "p2/n0")]

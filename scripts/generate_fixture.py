@@ -9,12 +9,14 @@ Run it once for each release that changes a format, and keep the earlier archive
 
 RELEASE-etcd.tar.xz:
 
-    node-0/ to node-2/       a cluster that was killed before it published its last contribution
+    node-0/ to node-2/       a cluster that was killed before it published its last contribution,
+                             with an upload that is held for review
     expected.json            its ports, and what it reported
 """
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import shutil
 import subprocess
@@ -26,8 +28,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from refbank import Station
+from refbank import Client, Station
 from refbank.deployment.topology import NodeSpec
+from refbank.errors import HeldForReviewError
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 
@@ -57,6 +60,7 @@ def write_data(cluster: LocalCluster, directory: Path) -> dict[str, object]:
         for receipt in station.sync_contributions():
             client.wait_until_published(receipt)
         station.calibrate_threshold([sample_patches(3) for _ in range(20)], 0.1)
+        station.wait_until_ready()  # The state directory then holds a replica.
         verdict = station.inspect_part(patches := sample_patches(10))
         manifest = client.get_manifest("panel")
         arguments = ["backup", directory / "backup", "--config", cluster.client_config_path]
@@ -98,6 +102,18 @@ def write_sqlite_fixture(cluster_directory: Path, directory: Path) -> dict[str, 
     return expected
 
 
+def write_held_upload(client: Client) -> dict[str, object]:
+    accepted, faulty = np.random.default_rng(1).standard_normal((2, 100, 16), np.float32)
+    faulty *= 1000
+    client.create_part_type("screened", 16, 1000)
+    receipt = client.submit_contribution("screened", accepted, station_id="s1", sequence=1)
+    client.wait_until_published(receipt)
+    with contextlib.suppress(HeldForReviewError):
+        client.submit_contribution("screened", faulty, station_id="s2", sequence=1)
+    (held,) = client.list_held_contributions("screened")
+    return {"contribution_id": held.contribution_id, "vectors": faulty.tolist()}
+
+
 def write_etcd_fixture(cluster_directory: Path, directory: Path) -> dict[str, object]:
     vectors = np.random.default_rng(0).standard_normal((2, 20, 8), np.float32)
     nodes = [NodeSpec(port=port) for port in ETCD_CLUSTER_PORTS]
@@ -107,6 +123,7 @@ def write_etcd_fixture(cluster_directory: Path, directory: Path) -> dict[str, ob
         client.create_credential("station", "s1")
         client.revoke_credential(client.create_credential("reader", "r1").credential.credential_id)
         credentials = client.list_credentials()
+        held = write_held_upload(client)
         published = client.submit_contribution("panel", vectors[0], station_id="s1", sequence=1)
         manifest = client.get_manifest("panel", client.wait_until_published(published))
         pending = client.submit_contribution("panel", vectors[1], station_id="s1", sequence=2)
@@ -119,6 +136,7 @@ def write_etcd_fixture(cluster_directory: Path, directory: Path) -> dict[str, ob
     return {
         "ports": ETCD_CLUSTER_PORTS,
         "credentials": credentials,
+        "held": held,
         "digest": manifest.digest,
         "receipts": [published, pending],
         "vectors": vectors.tolist(),

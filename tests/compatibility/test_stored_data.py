@@ -24,11 +24,12 @@ from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.messages import Credential
 from refbank.server.cluster import keys
+from refbank.server.identity.label import read_label
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
-RELEASES = ["0.1.0", "0.2.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
 
 
 def extract_archive(name, directory):
@@ -36,6 +37,13 @@ def extract_archive(name, directory):
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # since Python 3.11.4
         archive.extractall(directory)
     return directory
+
+
+def create_overrides(data_directory):
+    """Return the fields of node.toml with which a new bundle accepts `data_directory`."""
+    if (label := read_label(data_directory)) is None:
+        return {"data_directory": data_directory}
+    return {"data_directory": data_directory, "deployment_id": label.deployment_id}
 
 
 @pytest.fixture(params=RELEASES)
@@ -52,7 +60,7 @@ def expected(directory):
 def stored_cluster(directory, tmp_path):
     """A cluster with the stored data, new keys and a free port. It is not yet running."""
     cluster = LocalCluster(tmp_path / "cluster", 1)
-    paths = {"data_directory": directory / "node", "sqlite_file": directory / "metadata.sqlite"}
+    paths = {"sqlite_file": directory / "metadata.sqlite", **create_overrides(directory / "node")}
     cluster.directory.update_node_config(cluster.members[0].node_id, paths)
 
     async def update_member_url():
@@ -124,7 +132,7 @@ def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, requ
         tmp_path / "cluster",
         metadata="etcd",
         nodes=[NodeSpec(port=port) for port in expected["ports"]],
-        config_overrides=lambda index: {"data_directory": directory / f"node-{index}"},
+        config_overrides=lambda index: create_overrides(directory / f"node-{index}"),
     ) as cluster:
         client = cluster.create_client()
         for version, stored in enumerate(expected["receipts"], 1):
@@ -136,6 +144,10 @@ def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, requ
             expected["credentials"], list[Credential]
         )
         assert client.score_patches("panel", expected["vectors"]).distances.tolist() == [0] * 40
+        if held := expected.get("held"):
+            receipt = client.approve_contribution("screened", held["contribution_id"])
+            client.wait_until_published(receipt)
+            assert client.score_patches("screened", held["vectors"]).distances.max() == 0
 
 
 def test_backup_is_restored(directory, expected, tmp_path):

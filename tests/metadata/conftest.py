@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
+from unittest import mock
 from urllib.parse import urlsplit
 
 import msgspec
@@ -169,6 +170,20 @@ class StorageCluster:
                     if node._stack is not None and node.task.done():
                         node.task.result()
                 await asyncio.sleep(0.05)
+
+    async def wait_for_calls(self, owner, name, call_count):
+        """Return once the coroutine function `owner.name` has ended `call_count` more times."""
+        function, ended_count = getattr(owner, name), 0
+
+        async def count_call(*arguments):
+            nonlocal ended_count
+            try:
+                return await function(*arguments)
+            finally:
+                ended_count += 1
+
+        with mock.patch.object(owner, name, count_call):
+            await self.wait_until(lambda: ended_count >= call_count)
 
     async def wait_until_admitted(self, *nodes):
         await self.wait_until(lambda: all(node.rejoin.is_admitted for node in nodes))

@@ -137,7 +137,8 @@ async def test_latent_log_corruption_is_repaired_once_the_others_have_a_quorum(
         values = await cluster.write_values(node, "committed", 40)
         await cluster.wait_for_progress(node)
         CORRUPTIONS["wal-record"](node)
-        await asyncio.sleep(2)
+        # Only a member that has found the corruption tries to leave, and only a refusal repeats.
+        await cluster.wait_for_calls(node.rejoin._etcd_member._exchange, "exchange_with_all", 3)
         await cluster.check_values(values, other)
         assert node.rejoin.is_admitted and not node.repair_count
         await cluster.start(absent)
@@ -171,7 +172,8 @@ async def test_disagreement_without_a_majority_discards_no_disk(create_cluster, 
         flip_occurrences(get_database_path(corrupt), b"committed/10")
         await corrupt.start()
         await cluster.check_values(values, corrupt)
-        await asyncio.sleep(5)
+        # These checks are at least 0.3 s apart, so they outlast MAX_FAILURE_SECONDS twice.
+        await cluster.wait_for_calls(corrupt.rejoin._etcd_member, "_is_failing_alone", 18)
         assert not corrupt.rejoin.is_admitted and not healthy.is_stale
         await cluster.start(absent)
         await cluster.wait_until_admitted(*cluster.nodes)

@@ -208,5 +208,6 @@ async def test_lost_sqlite_file_admits_no_node(create_cluster):
         node.config.sqlite_file.unlink()
         await node.start()
         await cluster.wait_until(lambda: node.rejoin.can_score)
-        await asyncio.sleep(2)
+        await cluster.wait_for_calls(node.rejoin._sqlite_check, "check_file", 3)
+        assert [p.kind for p in node.rejoin.list_sqlite_problems()] == ["metadata_outdated"]
         assert not node.rejoin.is_admitted

@@ -154,7 +154,7 @@ groups:
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
           kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
-          kind!="station_threshold_outlying"})
+          kind!~"station_threshold_outlying|publication_late"})
         for: 5m
         labels: {severity: warning}
         annotations:

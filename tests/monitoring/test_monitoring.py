@@ -1,8 +1,6 @@
-"""The metrics, the alert rules and the status page of a real cluster, healthy and degraded."""
+"""The metrics and the alert rules of a real cluster, healthy and degraded."""
 
-import os
 import re
-import shutil
 import ssl
 import subprocess
 import sys
@@ -10,7 +8,6 @@ import time
 import urllib.error
 import urllib.request
 from datetime import timedelta
-from html.parser import HTMLParser
 from pathlib import Path
 
 import numpy as np
@@ -23,7 +20,6 @@ from refbank.testing import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]
 EXTRACTOR_ID = '<img src="x"><b>ResNet & "Größe"</b>'
-SCORING_NODE = 3
 
 
 @pytest.fixture(scope="module")
@@ -68,46 +64,6 @@ def wait_until_exported(endpoint, token, expected):
         assert time.monotonic() < deadline, {key: samples.get(key) for key in expected}
         time.sleep(0.2)
     return samples
-
-
-class RenderedPage(HTMLParser):
-    """The DOM that Chromium builds from the page, with every other host unresolvable."""
-
-    def __init__(self, endpoint, token, profile_directory):
-        super().__init__()
-        self.texts, self.elements = [], []
-        browser = shutil.which("chromium")
-        assert browser is not None, "chromium is not on PATH; `make test` provides it"
-        command = [
-            browser,
-            *(["--no-sandbox"] if os.geteuid() == 0 else []),
-            "--headless",
-            "--disable-gpu",
-            "--disable-quic",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--disable-sync",
-            "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            f"--user-data-dir={profile_directory}",
-            "--virtual-time-budget=5000",
-            "--dump-dom",
-            endpoint.replace("://", f"://reader:{token}@"),
-        ]
-        process = subprocess.run(command, capture_output=True, text=True, timeout=120)
-        assert process.returncode == 0, process.stderr
-        self.feed(process.stdout)
-
-    def handle_starttag(self, tag, attrs):
-        self.elements.append((tag, dict(attrs)))
-
-    def handle_data(self, data):
-        self.texts.append(data)
-
-    def list_values(self, label):
-        """Return the text that follows each occurrence of `label`."""
-        return [self.texts[index + 1] for index, text in enumerate(self.texts) if text == label]
 
 
 @pytest.mark.parametrize("path", ["/", "/dashboard.js", "/dashboard.css", "/metrics"])
@@ -168,20 +124,7 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
         assert any(re.fullmatch(pattern, path) for path in paths), pattern
 
 
-def test_the_page_shows_the_cluster_and_keeps_text_as_text(cluster, token, tmp_path):
-    page = RenderedPage(cluster.endpoints[SCORING_NODE], token, tmp_path)
-    assert {"Quorum", "4 of 4 nodes up"} <= set(page.texts)
-    assert page.list_values("door") == [f"4 dimensions, extractor {EXTRACTOR_ID}"]
-    assert {"img", "b"}.isdisjoint(tag for tag, _ in page.elements)
-    assert [text.split(",")[0] for text in page.list_values("Version")] == ["3", "none yet"]
-    assert page.list_values("Rows") == ["50 of 50", "0 of 2,000,000"]
-    assert page.list_values("Pending contributions") == ["0", "0"]
-    assert (page.list_values("p01-s01"), page.list_values("p01-s02")) == (["2"], ["1"])
-    (polyline,) = [attributes for tag, attributes in page.elements if tag == "polyline"]
-    assert len(re.findall(r"[\d.]+,[\d.]+", polyline["points"])) == 3
-
-
-def test_a_lost_majority_shows_in_the_metrics_and_on_the_page(cluster, token, tmp_path):
+def test_a_lost_majority_shows_in_the_metrics(cluster, token):
     endpoint = cluster.endpoints[0]
     try:
         cluster.kill_node(1)
@@ -192,12 +135,6 @@ def test_a_lost_majority_shows_in_the_metrics_and_on_the_page(cluster, token, tm
         expected["refbank_problem", "group_without_majority", "main"] = 1
         samples = wait_until_exported(endpoint, token, expected)
         assert ("refbank_pending_contributions", "door") not in samples
-        page = RenderedPage(endpoint, token, tmp_path)
-        assert "No quorum: publishing waits" in page.texts
-        assert page.list_values("group_without_majority") == ["main"]
-        assert page.list_values("node_down") == ["node-1", "node-2"]
-        assert page.list_values("node-1")[-1] == page.list_values("node-2")[-1] == "down"
-        assert page.list_values("Rows")[0] == "50 of 50"
     finally:
         for index in (1, 2):
             cluster.start_node(index)

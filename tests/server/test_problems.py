@@ -1,9 +1,18 @@
 """The problems that follow from a cluster's state."""
 
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 
-from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, Problem
-from refbank.server.problems import list_problems
+from refbank.protocol.messages import (
+    ClusterStatus,
+    Member,
+    NodeStatus,
+    PartTypeStatus,
+    Problem,
+)
+from refbank.server.problems import list_late_publications, list_problems
 
 
 def create_status(*, down=(), catching_up=(), full=(), has_quorum=True):
@@ -47,3 +56,27 @@ def test_problems_follow_from_the_nodes(state, expected):
 def test_a_problem_that_several_nodes_report_is_listed_once():
     reported = [Problem("k", "door", "first"), Problem("k", "door", "x"), Problem("k", "lid", "y")]
     assert list_problems(create_status(), reported) == (reported[0], reported[2])
+
+
+def test_a_majority_problem_names_the_missing_nodes():
+    problem, *_ = list_problems(create_status(down=["b0"], full=["b2"]), [])
+    assert "1 of 3 nodes are up and can write (not b0, b2)" in problem.message
+
+
+@pytest.mark.parametrize(("pending_at", "count"), [(None, 0), (700.0, 0), (500.0, 1)])
+def test_a_backlog_that_stops_uploads_is_a_problem(pending_at, count):
+    item = PartTypeStatus(
+        part_type=SimpleNamespace(name="door", group="a"),
+        version=0,
+        row_count=0,
+        coverage_radius=None,
+        published_at=None,
+        pending_count=0,  # A retraction is not counted.
+        oldest_pending_at=pending_at,
+        live_replica_count=0,
+        parts_per_second=0.0,
+        latency_p99_seconds=None,
+    )
+    status = msgspec.structs.replace(create_status(), part_types=(item,))
+    problems = list_late_publications(status, now=1000.0)
+    assert [(p.kind, p.subject) for p in problems] == [("publication_late", "door")] * count

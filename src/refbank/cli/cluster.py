@@ -40,10 +40,12 @@ TlsOption = Annotated[bool, typer.Option("--tls", help="Use HTTPS on loopback to
 
 def _print_cluster(directory: ClusterDirectory, as_json: bool) -> None:
     description, config_path = directory.read_description(), directory.client_config_path
+    status_page = f"{description.members[0].url}/"
     if as_json:
         print_json(
             {
                 "client_config": str(config_path),
+                "status_page": status_page,
                 "metadata": description.metadata,
                 "members": description.members,
             }
@@ -57,6 +59,7 @@ def _print_cluster(directory: ClusterDirectory, as_json: bool) -> None:
     print(f"Administrator's client configuration: {config_path}")
     if config_path != DEFAULT_CONFIG.absolute():
         print("Pass it to other commands with --config, or set REFBANK_CONFIG.")
+    print(f"Status page: {status_page} (its password is the token in that file)")
 
 
 def _attach_nodes(directory: ClusterDirectory) -> list[NodeProcess]:

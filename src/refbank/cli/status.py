@@ -3,21 +3,26 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Iterable
 from typing import Annotated
 
 import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import format_time, print_json, print_records
-from refbank.protocol.messages import NodeStatus, PartTypeStatus
+from refbank.protocol.messages import NodeStatus, PartTypeStatus, Problem
 
 
-def _format_state(node: NodeStatus) -> str:
+def _format_state(node: NodeStatus, problems: Iterable[Problem]) -> str:
     if not node.live:
         return "down"
     if not node.can_write:
         return "cannot write"
-    return "up" if node.admitted else "catching up"
+    if not node.admitted:
+        return "catching up"
+    # A broken link has the subject "A->B".
+    is_named = any(node.member.node_id in problem.subject.split("->") for problem in problems)
+    return "has a problem" if is_named else "up"
 
 
 def _compute_pending_seconds(status: PartTypeStatus) -> int | None:
@@ -61,7 +66,7 @@ def print_status(
     print_records(
         {
             "Node": lambda n: n.member.node_id,
-            "State": _format_state,
+            "State": lambda n: _format_state(n, status.problems),
             "URL": lambda n: n.member.url,
             "Site": lambda n: n.member.site,
             "Group": lambda n: n.member.group,
@@ -82,7 +87,7 @@ def print_status(
             "Pending": lambda p: p.pending_count,
             "Oldest s": _compute_pending_seconds,
             "Replicas": lambda p: p.live_replica_count,
-            "Parts/s": lambda p: round(p.parts_per_second, 1),
+            "Parts/s on nodes": lambda p: round(p.parts_per_second, 1),
             "p99 ms": lambda p: p.latency_p99_seconds and round(1000 * p.latency_p99_seconds, 1),
         },
         status.part_types,

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Sequence
 
 from refbank.protocol.messages import ClusterStatus, NodeStatus, Problem
+from refbank.server.admission.backlog_limits import MAX_BACKLOG_AGE_SECONDS
 
 
 def count_tolerated_failures(nodes: Sequence[NodeStatus]) -> int:
@@ -21,8 +22,9 @@ def list_storage_groups(nodes: Iterable[NodeStatus]) -> dict[str, list[NodeStatu
 
 
 def _format_usable_count(nodes: Sequence[NodeStatus]) -> str:
-    usable_count = sum(node.admitted and node.can_write for node in nodes)
-    return f"{usable_count} of {len(nodes)} nodes are up and can write"
+    missing_ids = [node.member.node_id for node in nodes if not (node.admitted and node.can_write)]
+    suffix = f" (not {', '.join(missing_ids)})" if missing_ids else ""
+    return f"{len(nodes) - len(missing_ids)} of {len(nodes)} nodes are up and can write{suffix}"
 
 
 def _list_majority_problems(status: ClusterStatus) -> Iterator[Problem]:
@@ -70,6 +72,25 @@ def _list_review_problems(status: ClusterStatus) -> Iterator[Problem]:
         if item.held_count:
             message = f"{item.held_count} uploads await a review; see `refbank review list`"
             yield Problem("uploads_held", item.part_type.name, message)
+
+
+def list_late_publications(status: ClusterStatus, now: float) -> Iterator[Problem]:
+    for item in status.part_types:
+        if (age_seconds := now - (item.oldest_pending_at or now)) > MAX_BACKLOG_AGE_SECONDS:
+            message = (
+                f"a contribution or retraction has been unpublished for {age_seconds:.0f} s, so "
+                "uploads wait; look for failed merges in the logs of storage group "
+                f"{item.part_type.group}"
+            )
+            yield Problem("publication_late", item.part_type.name, message)
+
+
+def create_missing_report_problem(node_id: str) -> Problem:
+    message = (
+        "it answers heartbeats but sent no report in time, so the problems, load and stations that "
+        "it knows are missing here; check its load and its log"
+    )
+    return Problem("node_not_reporting", node_id, message)
 
 
 def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[Problem, ...]:

@@ -24,7 +24,11 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.tail import Tail
-from refbank.server.problems import list_problems
+from refbank.server.problems import (
+    create_missing_report_problem,
+    list_late_publications,
+    list_problems,
+)
 from refbank.server.review.held_uploads import decode_held_entries
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
@@ -127,6 +131,7 @@ class Reporter:
                         timeout_seconds=_REPORT_TIMEOUT_SECONDS,
                     )
                     return msgspec.json.decode(body, type=NodeReport)
+                return NodeReport(problems=(create_missing_report_problem(member.node_id),))
             return NodeReport()
 
         members = self._catalog.list_members()
@@ -195,6 +200,7 @@ class Reporter:
             has_quorum=records is not None, nodes=tuple(nodes), part_types=tuple(part_types)
         )
         reported = [problem for report in reports.values() for problem in report.problems]
+        reported += list_late_publications(status, time.time())
         return msgspec.structs.replace(status, problems=list_problems(status, reported))
 
     async def publish_demands(self) -> None:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from refbank.banks.costs import Seconds, estimate_merge_seconds, estimate_refinement_seconds
 from refbank.protocol.messages import PartType
 
-_MAX_AGE_SECONDS = 400.0
+MAX_BACKLOG_AGE_SECONDS = 400.0
 # One station's limit is below that of all, so that its uploads leave room for the others.
 _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
 _MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
@@ -77,7 +77,7 @@ class PendingUploads:
             excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
             row_bytes, own = 4 * context.part_type.dimension, f"station_id={upload.station_id!r}"
             limits = [
-                ("s since its oldest entry", context.age_seconds, _MAX_AGE_SECONDS),
+                ("s since its oldest entry", context.age_seconds, MAX_BACKLOG_AGE_SECONDS),
                 ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
                 ("bytes", row_bytes * row_counts.sum(), _MAX_BYTES),
                 ("uploads", len(stations), _MAX_COUNT),

@@ -11,6 +11,7 @@ from typing import cast
 from aiohttp import BasicAuth, web
 
 from refbank.errors import (
+    AuthenticationError,
     NotFoundError,
     RefbankError,
     ReviewError,
@@ -46,6 +47,7 @@ from refbank.server.api.routes import NODES, PART_TYPE, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
+from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.versions import VersionApi
 from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.keyring import Caller
@@ -137,6 +139,8 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
         except ReviewError as error:  # The node has refused nothing, so its status is not counted.
             record_request(endpoint.path, error.code, time.perf_counter() - started_at)
             return create_review_response(error, is_upload=endpoint.method == "POST")
+        except AuthenticationError as error:
+            response = adapt_refusal(request, create_error_response(error), error)
         except RefbankError as error:
             response = create_error_response(error)
         except OSError as error:

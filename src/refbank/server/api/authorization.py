@@ -9,6 +9,7 @@ from refbank.protocol.credentials import check_part_type_access, may_access_part
 from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.routes import PART_TYPE, Endpoint
+from refbank.server.api.status_page import PAGE_FILES
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
@@ -18,9 +19,7 @@ from refbank.server.problems import list_problems
 
 # These name no part type in their path, and apply a credential's part types themselves or hold no
 # data. Every other such path refuses a credential that is limited to part types.
-_FILTERED_PATHS = frozenset(
-    {"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, "/", "/dashboard.js", "/dashboard.css"}
-)
+_FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 # With that report, all that a scoring token may call.
 _SCORING_PATHS = frozenset(
@@ -101,5 +100,9 @@ def filter_status(status: ClusterStatus, credential: Credential) -> ClusterStatu
     )
     part_types = tuple(item for item in status.part_types if is_visible(item.part_type.name))
     filtered = msgspec.structs.replace(status, nodes=nodes, part_types=part_types)
-    reported = [p for p in status.problems if is_visible(p.subject.partition("/")[0])]
+    reported = [
+        problem
+        for problem in status.problems
+        if is_visible(problem.subject.partition("/")[0]) or problem.kind == "node_not_reporting"
+    ]
     return msgspec.structs.replace(filtered, problems=list_problems(filtered, reported))

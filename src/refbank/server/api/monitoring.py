@@ -1,12 +1,10 @@
-"""The Prometheus endpoint and the files of the read-only status page."""
+"""The Prometheus endpoint."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
 import shutil
-from importlib import resources
 from pathlib import Path
 
 from aiohttp import web
@@ -15,30 +13,13 @@ from cryptography import x509
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import StationStatus
 from refbank.server.api.routes import READERS, Endpoint
+from refbank.server.api.status_page import list_page_endpoints
 from refbank.server.archive.bank_shares import BankShares
 from refbank.server.metrics import NodeMetrics, encode_metrics
 from refbank.server.node import Node
 from refbank.storage.blobs import MissingBlobError
 
-_PAGE_FILES = {
-    "/": ("index.html", "text/html"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
-    "/dashboard.css": ("dashboard.css", "text/css"),
-}
-_PAGE_HEADERS = {
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
-        "frame-ancestors 'none'"
-    ),
-    "X-Content-Type-Options": "nosniff",
-    "Cache-Control": "no-cache",
-}
 _METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-
-
-async def _get_page_file(name: str, content_type: str, _: web.Request) -> web.Response:
-    text = resources.files("refbank.server").joinpath("dashboard", name).read_text("utf-8")
-    return web.Response(text=text, content_type=content_type, headers=_PAGE_HEADERS)
 
 
 def _read_expiry_time(path: Path) -> float:
@@ -61,13 +42,7 @@ class MonitoringApi:
         }
 
     def list_endpoints(self) -> list[Endpoint]:
-        return [
-            Endpoint("GET", "/metrics", self.get_metrics, READERS),
-            *(
-                Endpoint("GET", path, functools.partial(_get_page_file, *file), READERS)
-                for path, file in _PAGE_FILES.items()
-            ),
-        ]
+        return [Endpoint("GET", "/metrics", self.get_metrics, READERS), *list_page_endpoints()]
 
     async def _list_stored_stations(self) -> dict[str, list[StationStatus]]:
         node, stations = self._node, {}

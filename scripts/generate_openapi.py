@@ -17,6 +17,7 @@ from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import ledger, messages, reviews
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
+from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
@@ -126,9 +127,20 @@ OPERATIONS = {
     ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "
-        "own contributions from before a restore or a recovery.",
-        ledger.ContributionRecord,
+        "own contributions from before a restore or a recovery. After one, an administrator's "
+        "retraction of an unknown ID is unmatched, and applies if the contribution is resent.",
+        (ledger.ContributionRecord, ledger.UnmatchedRetraction),
         messages.RetractionRequest,
+    ),
+    "list_unmatched_retractions": Operation(
+        "List the retractions whose contributions have not been resent.",
+        list[ledger.UnmatchedRetraction],
+    ),
+    "get_signed_head": Operation("Read the newest signed head that this node knows.", SignedHead),
+    "check_signed_head": Operation(
+        "Present a signed head. If a quorum lacks it, the part type waits for a recovery.",
+        HeadCheck,
+        SignedHead,
     ),
     "list_held_contributions": Operation(
         "List the uploads that await a review, oldest first.", list[reviews.HeldContribution]
@@ -301,7 +313,10 @@ class DocumentBuilder:
             if isinstance(body_type, Content):
                 content[body_type.media_type] = {"schema": {"description": body_type.description}}
             else:
-                content[JSON_TYPE] = {"schema": self.create_schema(body_type)}
+                schema = self.create_schema(body_type)
+                if JSON_TYPE in content:
+                    schema = {"oneOf": [content[JSON_TYPE]["schema"], schema]}
+                content[JSON_TYPE] = {"schema": schema}
         return content
 
     def create_parameters(self, path: str, query_type: Any) -> list[dict[str, Any]]:

@@ -22,6 +22,7 @@ STATION_CHANGES = {
     for name in (
         "contributions",
         "scores",
+        "head-checks",
         "contributions/{contribution_id}/retraction",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",

@@ -121,6 +121,9 @@ def test_every_operation_answers_as_described(
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("relay_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)
+    assert (
+        call("check_signed_head", call("get_signed_head", **door), **door)["outcome"] == "present"
+    )
     call("get_status")
     for operation_id in ("restore_orphans", "discard_orphans"):
         assert call(operation_id, {"contribution_ids": ["none"]}, **door) == []
@@ -136,6 +139,8 @@ def test_every_operation_answers_as_described(
 
     call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])
     call("begin_restore")
+    call("retract_contribution", {"reason": "test"}, **door, contribution_id="0" * 32)
+    assert len(call("list_unmatched_retractions", **door)) == 1
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import asdict
 from typing import Annotated, Literal
 
@@ -33,7 +33,7 @@ from refbank.cli.selection import (
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
-from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
 
 application = typer.Typer()
 
@@ -158,22 +158,26 @@ def _find_selected(
     return [record for record in records if record.retracted_version is None]
 
 
-def _retract_all(
-    client: Client, ids_by_part_type: Mapping[str, Sequence[str]], reason: str, wait: bool
+def _wait_until_retracted(
+    client: Client, records: Sequence[ContributionRecord]
 ) -> list[ContributionRecord]:
     def wait_for_record(receipt: Receipt) -> ContributionRecord:
         client.wait_until_retracted(receipt.part_type, receipt.contribution_id)
         return client.get_contribution(receipt.part_type, receipt.contribution_id)
 
-    records = [
-        record
-        for part_type, contribution_ids in ids_by_part_type.items()
-        for record in client.retract_contributions(part_type, contribution_ids, reason=reason)
-    ]
-    if not wait:
-        return records
     with create_progress() as progress:
         return [wait_for_record(r.receipt) for r in progress.track(records, description="Merging")]
+
+
+def _print_unmatched(unmatched: UnmatchedRetraction, as_json: bool) -> None:
+    if as_json:
+        print_json(unmatched)
+        return
+    print(
+        f"The retraction is unmatched: {unmatched.part_type} has no contribution "
+        f"{unmatched.retraction.contribution_id}, so check the ID. If a restore or a recovery has "
+        "lost that contribution, it is retracted as soon as its station resends it."
+    )
 
 
 @application.command("retract")
@@ -203,8 +207,13 @@ def retract_contributions(
         )
     with open_client(config) as client:
         if part_type is not None and contribution_id is not None:
-            (record,) = _retract_all(client, {part_type: [contribution_id]}, reason, wait)
-            _print_record(record, as_json)
+            result = client.retract_contribution(part_type, contribution_id, reason=reason)
+            if isinstance(result, UnmatchedRetraction):
+                _print_unmatched(result, as_json)
+            else:
+                _print_record(
+                    _wait_until_retracted(client, [result])[0] if wait else result, as_json
+                )
             return
         selected, ids_by_part_type = _find_selected(client, part_type, selection), defaultdict(list)
         if selected and not yes:
@@ -212,7 +221,14 @@ def retract_contributions(
             confirm_action(f"retract these {len(selected)} contributions")
         for receipt in (record.receipt for record in selected):
             ids_by_part_type[receipt.part_type].append(receipt.contribution_id)
-        records = _retract_all(client, ids_by_part_type, reason, wait)
+        records = [
+            record
+            for name, contribution_ids in ids_by_part_type.items()
+            for record in client.retract_contributions(name, contribution_ids, reason=reason)
+            if isinstance(record, ContributionRecord)
+        ]
+        if wait:
+            records = _wait_until_retracted(client, records)
     if as_json:
         print_json(records)
     elif records:
@@ -221,6 +237,27 @@ def retract_contributions(
         print(f"\nRetracted {len(records)} contributions.")
     else:
         print("Every matching contribution is already retracted.")
+
+
+@application.command("unmatched")
+def list_unmatched_retractions(
+    part_type: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+) -> None:
+    """List the retractions of contributions that a restore lost, and that nobody has resent."""
+    with open_client(config) as client:
+        unmatched = client.list_unmatched_retractions(part_type)
+    if as_json:
+        print_json(unmatched)
+        return
+    print_records(
+        {
+            "Contribution": lambda r: r.contribution_id,
+            "Retracted": lambda r: format_time(r.retracted_at),
+            "By": lambda r: r.retracted_by,
+            "Reason": lambda r: r.reason,
+        },
+        [item.retraction for item in unmatched],
+    )
 
 
 @application.command("stations")

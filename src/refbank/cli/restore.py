@@ -210,6 +210,7 @@ def run_restore_command(
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
     print(
         f"warning: the backup lacks the retractions after {format_time(index.created_at)}. Each "
-        "station's next sync repeats those that it had seen; repeat any others now.",
+        "station repeats those that it had seen; repeat any others now, also of contributions "
+        "that have not been resent yet.",
         file=sys.stderr,
     )

@@ -11,8 +11,6 @@ import time
 from collections.abc import Iterable
 from weakref import WeakValueDictionary
 
-import msgspec
-
 from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import (
     AuthenticationError,
@@ -23,7 +21,7 @@ from refbank.errors import (
 )
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
-from refbank.protocol.heads import HeadStatement, read_head_key, verify_head
+from refbank.protocol.heads import read_head_key, read_statement, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
@@ -220,13 +218,14 @@ class ClusterVersionSource:
             known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
         )
         self._head = head
-        statement = msgspec.json.decode(head.signed.statement, type=HeadStatement)
+        statement = read_statement(head.signed)
         return HeadNotice(
             part_type=head.part_type,
             version=head.version,
             digest=head.digest,
             cluster=self._connection.cluster.identity,
             age_seconds=head.age_seconds,
+            signed=head.signed,
             retracted_version=statement.retracted_version,
         )
 

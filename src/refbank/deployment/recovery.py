@@ -179,7 +179,11 @@ class _Recovery:
             return
         finally:
             await store.close()
-        raise ConflictError("the cluster has a quorum; nodes with empty disks rejoin by themselves")
+        raise ConflictError(
+            "the cluster has a quorum; stop the other voting nodes too"
+            if self._catalog.rollbacks
+            else "the cluster has a quorum; nodes with empty disks rejoin by themselves"
+        )
 
     async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
@@ -216,7 +220,7 @@ class _Recovery:
             for name, head in self._catalog.heads.items()
         }
         return {
-            **{key: record.value for key, record in update.records.items()},
+            **{k: r.value for k, r in update.records.items() if not k.startswith(keys.ROLLBACKS)},
             **{key: msgspec.json.encode(head) for key, head in heads.items()},
             keys.MEMBERS: msgspec.json.encode(members),
             keys.EPOCH: str(epoch).encode(),
@@ -232,7 +236,8 @@ class _Recovery:
         self._catalog.apply_snapshot(old_records)
         tails = await self._recover_tails(old_records)
         # Far fewer than one version is published per millisecond, so no lost one had this number.
-        next_versions = (head.next_version for head in self._catalog.heads.values())
+        next_versions = [head.next_version for head in self._catalog.heads.values()]
+        next_versions += [rollback.version + 1 for rollback in self._catalog.rollbacks.values()]
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
         # Every bank is published again, because a station's floor may be a lost version.

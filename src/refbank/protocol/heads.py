@@ -6,6 +6,9 @@ serve them.
 
 from __future__ import annotations
 
+import functools
+from typing import Literal
+
 import msgspec
 
 from refbank.errors import AuthenticationError, UnavailableError
@@ -31,6 +34,24 @@ class SignedHead(msgspec.Struct, frozen=True, kw_only=True):
     signature: str
 
 
+class HeadCheck(msgspec.Struct, frozen=True, kw_only=True):
+    """What a cluster finds when a station presents a signed head.
+
+    - present: the history has that version and digest.
+    - lost: the cluster has gone back in time, and publishing waits for a recovery.
+    - obsolete: the head is another cluster's, or a recovery has given its version up.
+    """
+
+    outcome: Literal["present", "lost", "obsolete"]
+    message: str = ""
+
+
+@functools.lru_cache(maxsize=64)
+def read_statement(head: SignedHead) -> HeadStatement:
+    """Return the statement without verifying it."""
+    return msgspec.json.decode(head.statement, type=HeadStatement)
+
+
 def sign_head(key: SigningKey, statement: HeadStatement) -> SignedHead:
     encoded = msgspec.json.encode(statement)
     return SignedHead(statement=encoded.decode(), signature=key.sign_message("head", encoded))
@@ -52,7 +73,7 @@ def verify_head(public_key: str, part_type: str, head: SignedHead) -> HeadStatem
         raise UnavailableError(
             f"the head of part_type={part_type!r} is not signed by the issuer of this token"
         )
-    statement = msgspec.json.decode(head.statement, type=HeadStatement)
+    statement = read_statement(head)
     if statement.part_type.name != part_type:
         raise UnavailableError(
             f"expected the head of part_type={part_type!r}, not of {statement.part_type.name!r}"

@@ -77,6 +77,14 @@ class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):
     retracted_at: float
 
 
+class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):
+    """A retraction of an ID that the ledger lacks. It applies if the contribution is resent."""
+
+    part_type: str
+    retraction: Retraction
+    state: Literal["unmatched"]
+
+
 class Novelty(msgspec.Struct, frozen=True, kw_only=True):
     """Distances from a contribution's vectors to the bank that it was merged into."""
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Protocol
 
+from refbank.protocol.heads import SignedHead
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import PartType
 
@@ -20,6 +21,7 @@ class HeadNotice:
     cluster: ClusterIdentity | None
     # Time since a quorum last confirmed this head to that node; None if it does not know.
     age_seconds: float | None
+    signed: SignedHead | None = None
     retracted_version: int | None = None  # as in HeadStatement
 
 

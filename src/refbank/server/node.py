@@ -28,6 +28,7 @@ from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
 from refbank.server.ledger.orphans import SEARCH_INTERVAL_SECONDS, Orphans
+from refbank.server.ledger.rollbacks import Rollbacks
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
@@ -122,6 +123,8 @@ class Node:
         )
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)
+        self.rollbacks = Rollbacks(self.coordinator, self.archives)
+        self.reporter.add_problem_source(self.rollbacks.list_problems)
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count

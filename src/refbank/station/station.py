@@ -38,6 +38,7 @@ from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.contributions.untracked_contributions import is_id_shared
+from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
@@ -167,11 +168,12 @@ class Station:
                 client, part_type, extractor_id, cluster_scorer, DEFAULT_TIMEOUT_SECONDS
             )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
+            self._heads = HeadTracker(directory, client, part_type, station_id, self._binding)
             self._paths = self._open_paths(directory, scoring, int(thread_count), cluster_scorer)
             stack.callback(self._paths.close)
             self._bank = dataclasses.replace(self._bank, scorer=self._paths)
             self._synchronizer = Synchronizer(
-                self._database, self._reference_set, self._binding, limits, clock
+                self._database, self._reference_set, self._binding, self._heads, limits, clock
             )
             self._opening_check = OpeningCheck(
                 self._bank,
@@ -183,6 +185,8 @@ class Station:
             self._connect_to_cluster(directory, adopt_cluster_id)
             self._opening_check.start()
             stack.callback(self._opening_check.close)
+            self._heads.start()
+            stack.callback(self._heads.close)
             self._reports = ReportSender(self._send_report)
             self._calibrator = Calibrator(
                 directory, self._bank, max_threshold_increase, self._reports.request_report
@@ -196,6 +200,7 @@ class Station:
                 floor=self._floor,
                 binding=self._binding,
                 opening_check=self._opening_check,
+                heads=self._heads,
                 calibrator=self._calibrator,
                 min_patch_count=min_patch_count,
                 request_report=self._reports.request_report,
@@ -217,7 +222,7 @@ class Station:
                 replica = StationReplica(
                     directory / "replica",
                     part_type,
-                    functools.partial(ClientSource, client, part_type),
+                    functools.partial(ClientSource, client, part_type, self._heads.observe_head),
                     self._binding,
                     thread_count,
                     STEADY_MEMORY_FACTOR if mode == "local" else COMPACTION_MEMORY_FACTOR,

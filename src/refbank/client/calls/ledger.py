@@ -15,7 +15,12 @@ from refbank.client.calls.versions import VersionCalls, format_version_path
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
-from refbank.protocol.ledger import ContributionQuery, ContributionRecord, Receipt
+from refbank.protocol.ledger import (
+    ContributionQuery,
+    ContributionRecord,
+    Receipt,
+    UnmatchedRetraction,
+)
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
     MAX_CONTRIBUTION_ROW_COUNT,
@@ -161,13 +166,25 @@ class LedgerCalls(ScoringCalls, VersionCalls):
 
     async def retract_contribution(
         self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
-    ) -> ContributionRecord:
-        """Record a retraction: the next version excludes the contribution's vectors for good."""
+    ) -> ContributionRecord | UnmatchedRetraction:
+        """Record a retraction: the next version excludes the contribution's vectors for good.
+
+        After a restore or a recovery, an administrator may name an ID that the ledger lacks. The
+        result is then an UnmatchedRetraction, which applies if the contribution is resent.
+        """
         path = format_contribution_path(part_type, contribution_id) + "/retraction"
         message = create_message(RetractionRequest, reason=reason)
-        return await self._request(
-            "PUT", path, ContributionRecord, timeout_seconds, message=message
-        )
+        body = await self._request("PUT", path, dict[str, Any], timeout_seconds, message=message)
+        if "receipt" in body:
+            return msgspec.convert(body, ContributionRecord)
+        return msgspec.convert(body, UnmatchedRetraction)
+
+    async def list_unmatched_retractions(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> list[UnmatchedRetraction]:
+        """Return the retractions whose contributions have not been resent, oldest first."""
+        path = format_path(part_type, "unmatched-retractions")
+        return await self._request("GET", path, list[UnmatchedRetraction], timeout_seconds)
 
     async def wait_until_retracted(
         self,

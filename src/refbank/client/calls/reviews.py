@@ -15,7 +15,7 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
-from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
 from refbank.protocol.reviews import HeldContribution, RejectionRequest
 
 _CONCURRENT_RETRACTION_COUNT = 8
@@ -108,7 +108,7 @@ class ReviewCalls(LedgerCalls):
         *,
         reason: str,
         timeout_seconds: float = TIMEOUT,
-    ) -> list[ContributionRecord]:
+    ) -> list[ContributionRecord | UnmatchedRetraction]:
         """Retract each contribution, within `timeout_seconds` each. Repeat it after an error."""
         if isinstance(contribution_ids, str):
             raise InvalidInputError(f"contribution_ids={contribution_ids!r:.80}; expected a list")

@@ -12,6 +12,7 @@ from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array
@@ -59,6 +60,20 @@ class StationCalls(LedgerCalls):
             if len(pages[-1]) == 0:
                 break
         return np.concatenate(pages)
+
+    async def get_signed_head(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> SignedHead:
+        """Return the newest head that some node knows. Needs no quorum."""
+        path, url = format_path(part_type, "signed-head"), self._connection.get_last_answering_url()
+        return await self._request("GET", path, SignedHead, timeout_seconds, first_url=url)
+
+    async def check_signed_head(
+        self, part_type: str, head: SignedHead, *, timeout_seconds: float = TIMEOUT
+    ) -> HeadCheck:
+        """Present a head that the cluster signed. If it is lost, the part type stops publishing."""
+        path = format_path(part_type, "head-checks")
+        return await self._request("POST", path, HeadCheck, timeout_seconds, message=head)
 
     async def send_station_report(
         self,

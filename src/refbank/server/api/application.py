@@ -28,6 +28,7 @@ from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
+from refbank.server.api.heads import HeadApi
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.orphans import OrphanApi
@@ -184,6 +185,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ContributionApi,
         ReviewApi,
         StationApi,
+        HeadApi,
         VersionApi,
         AdministrationApi,
         RestoreApi,

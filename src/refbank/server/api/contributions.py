@@ -75,6 +75,7 @@ class ContributionApi:
     def list_endpoints(self) -> list[Endpoint]:
         collection = PART_TYPE + "/contributions"
         item = collection + "/{contribution_id}"
+        unmatched = PART_TYPE + "/unmatched-retractions"
         return [
             Endpoint(
                 "POST", collection, self.submit_contribution, CONTRIBUTORS, "group", _MAX_BODY_BYTES
@@ -85,6 +86,7 @@ class ContributionApi:
             Endpoint(
                 "GET", PART_TYPE + "/vectors/{vector_id}", self.trace_vector, EVERYONE, "group"
             ),
+            Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
             Endpoint("GET", PART_TYPE + "/stations", self.list_stations, READERS, "group"),
         ]
 
@@ -172,6 +174,10 @@ class ContributionApi:
             record = await ingest.read_contribution(retraction.contribution_id)
             await self._authorize_station_retraction(credential.subject, record.receipt)
         return create_json_response(await ingest.retract_contribution(retraction))
+
+    async def list_unmatched_retractions(self, request: web.Request) -> web.Response:
+        _, ingest = await self._open_ledger(request)
+        return create_json_response(await ingest.list_unmatched_retractions())
 
     async def trace_vector(self, request: web.Request) -> web.Response:
         vector_id = parse_parameters(request.match_info, VectorPath).vector_id

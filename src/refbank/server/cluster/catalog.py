@@ -44,6 +44,15 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     retracted_version: int | None = None  # as in HeadStatement
 
 
+class Rollback(msgspec.Struct, frozen=True, kw_only=True):
+    """The highest signed version of a part type that the cluster is known to have lost."""
+
+    version: int
+    digest: str
+    reported_by: str
+    reported_at: float
+
+
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
     record = records.get(keys.HEADS + part_type)
     return msgspec.json.decode(record.value, type=Head) if record else None
@@ -96,6 +105,7 @@ class Catalog:
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.heads: dict[str, Head] = {}
+        self.rollbacks: dict[str, Rollback] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
         self.revoked_ids: set[str] = set()
@@ -243,6 +253,7 @@ class Catalog:
         self.identity = decode_identity(self._records)
         self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
         self.heads = self._decode_prefix(keys.HEADS, Head)
+        self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
         self.rates = self._decode_prefix(keys.RATES, dict[str, float])
         self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))

@@ -16,6 +16,8 @@ DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each si
 RATES = "catalog/rates/"  # its parts per second at each site
 REVOCATIONS = "catalog/revocations/"
 RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this one restores
+ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and head do not change
+UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
 CREDENTIALS = "credentials/"
@@ -48,6 +50,10 @@ def format_contribution_key(part_type: str, contribution_id: str) -> str:
 
 def format_retraction_key(part_type: str, contribution_id: str) -> str:
     return f"{format_entry_prefix(part_type)}retraction/{contribution_id}"
+
+
+def format_unmatched_key(part_type: str, contribution_id: str) -> str:
+    return f"{UNMATCHED_RETRACTIONS}{part_type}/{contribution_id}"
 
 
 def format_sequence_key(part_type: str, station_id: str, sequence: int) -> str:

@@ -7,6 +7,7 @@ commit, an approval or a rejection therefore repeats the decision, instead of be
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import logging
 import time
 from collections.abc import Mapping, Sequence
@@ -21,6 +22,7 @@ from refbank.protocol.ledger import (
     ContributionRecord,
     Receipt,
     Retraction,
+    UnmatchedRetraction,
     compute_contribution_id,
 )
 from refbank.server.admission.backlog import Backlog
@@ -38,7 +40,13 @@ from refbank.server.ledger.ingest_decision import (
     get_hold_reason,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
-from refbank.server.ledger.tail import ENTRY_DECODER
+from refbank.server.ledger.rollbacks import refuse_after_rollback
+from refbank.server.ledger.tail import ENTRY_DECODER, Entry, format_entry_keys
+from refbank.server.ledger.unmatched_retractions import (
+    decode_unmatched_retractions,
+    find_unmatched_retraction,
+    may_be_resent,
+)
 from refbank.server.review import held_uploads
 from refbank.server.review.held_upload_writer import HeldUploadWriter
 from refbank.server.review.held_uploads import HeldEntry
@@ -49,6 +57,12 @@ from refbank.vectors import Vectors, compute_vectors_digest
 _HOLD_WAIT_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
+
+
+class _UnknownContributionError(NotFoundError):
+    def __init__(self, message: str, seen: TransactionResult) -> None:
+        super().__init__(message)
+        self.seen = seen
 
 
 def _list_tail_keys(upload: Upload) -> list[str]:
@@ -75,10 +89,11 @@ class Ingest:
         self.held_writer = HeldUploadWriter(archive, coordinator, self._replicate_blob)
         self._name, self._history = archive.name, archive.store.history
         self._head_key, self._hold_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
+        self._rollback_key = keys.ROLLBACKS + archive.name
 
     async def read_ledger(self, tail_keys: Sequence[str]) -> TransactionResult:
         """Read tail keys from a quorum, and bring the history up to the head of that instant."""
-        reads = [self._head_key, keys.DISK_RESETS, *tail_keys]
+        reads = [self._head_key, self._rollback_key, keys.DISK_RESETS, *tail_keys]
         result = await self._coordinator.transact(reads=reads)
         await self._archive.catch_up(decode_head(result.records, self._name))
         return result
@@ -92,14 +107,15 @@ class Ingest:
         overwrites: Mapping[str, bytes] | None = None,
     ) -> bool:
         """Write the absent keys `puts` if the head and `checked_keys` are still as in `seen`."""
-        conditions = dict.fromkeys([*puts, self._hold_key], 0)
+        conditions = dict.fromkeys([*puts, self._hold_key, self._rollback_key], 0)
         conditions |= {key: seen.get_revision(key) for key in (self._head_key, *checked_keys)}
         result = await self._coordinator.transact(
             conditions=conditions,
             puts={**puts, **(overwrites or {}), keys.PENDING + self._name: b"1"},
             deletes=deletes,
-            reads=[self._hold_key],
+            reads=[self._hold_key, self._rollback_key],
         )
+        refuse_after_rollback(result.records, self._name)
         if self._hold_key in result.records:
             await self._wait_until_released(seen)
         return result.succeeded
@@ -119,10 +135,10 @@ class Ingest:
                 return
         raise OverloadedError(f"part_type={self._name!r} is committing a version; retry shortly")
 
-    async def replicate_tail_entry(self, seen: TransactionResult, key: str) -> None:
-        """Finish the write of an unpublished entry, whose first writer may have crashed."""
-        if key in seen.records:
-            await self._archive.replicate_entries([ENTRY_DECODER.decode(seen.records[key].value)])
+    async def replicate_tail_entry(self, seen: TransactionResult, *tail_keys: str) -> None:
+        """Finish the write of unpublished entries, whose first writer may have crashed."""
+        if records := [seen.records[key] for key in tail_keys if key in seen.records]:
+            await self._archive.replicate_entries([ENTRY_DECODER.decode(r.value) for r in records])
 
     # Uploads
 
@@ -173,16 +189,19 @@ class Ingest:
             signature=upload.signature or self._signer.sign_contribution(upload.contribution_id),
         )
         entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
+        retraction = find_unmatched_retraction(seen.records, self._name, upload.contribution_id)
+        entries: list[Entry] = [entry] if retraction is None else [retraction, entry]
+        unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
         if not await self.append_to_tail(
             seen,
-            dict.fromkeys(_list_tail_keys(upload), msgspec.json.encode(entry)),
-            [*reset_keys, *_list_review_keys(upload)],
+            {k: msgspec.json.encode(e) for e in entries for k in format_entry_keys(self._name, e)},
+            [*reset_keys, unmatched_key, *_list_review_keys(upload)],
             held_uploads.list_held_keys(held.review) if held else (),
             encode_approval(upload) if upload.is_approved else None,
         ):
             return None
         trigger_failpoint("ingest-after-ledger-commit")
-        await self._archive.replicate_entries([entry])
+        await self._archive.replicate_entries(entries)
         logger.info("acknowledged a contribution", extra={"fields": receipt})
         if held is not None:
             await self.held_writer.delete_held_blob(held)
@@ -192,15 +211,20 @@ class Ingest:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, screening = self._archive, None, None
         upload_keys = [*_list_tail_keys(upload), *_list_review_keys(upload)]
+        unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
+        retraction_key = keys.format_retraction_key(self._name, upload.contribution_id)
         while True:
-            seen = await self.read_ledger(upload_keys)
+            seen = await self.read_ledger([*upload_keys, unmatched_key, retraction_key])
+            refuse_after_rollback(seen.records, self._name)
             known = await self._find_known_uploads(seen, upload)
+            if unmatched_key in seen.records:  # Its vectors enter no version, so nothing holds it.
+                known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screening = Screening(await archive.screen.find_hold_reason(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
-                await self.replicate_tail_entry(seen, entry_key)
+                await self.replicate_tail_entry(seen, retraction_key, entry_key)
                 return decision
             if decision is Step.HOLD:
                 assert screening is not None
@@ -254,7 +278,10 @@ class Ingest:
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         retraction_key = keys.format_retraction_key(self._name, contribution_id)
         review_keys = held_uploads.list_review_keys(self._name, contribution_id)
-        seen = await self.read_ledger([entry_key, retraction_key, *review_keys])
+        unmatched_key = keys.format_unmatched_key(self._name, contribution_id)
+        seen = await self.read_ledger(
+            [entry_key, retraction_key, unmatched_key, keys.FIRST_VERSION, *review_keys]
+        )
         record = await self._archive.fetcher.read_locally(
             self._history.get_contribution, contribution_id
         )
@@ -265,9 +292,10 @@ class Ingest:
             )
         held = held_uploads.find_review_entry(seen.records, self._name, contribution_id)
         if record is None and held is None:
-            raise NotFoundError(
-                f"part_type={self._name!r} has no contribution_id={contribution_id!r}"
-            )
+            message = f"part_type={self._name!r} has no contribution_id={contribution_id!r}"
+            if unmatched_key in seen.records:
+                message += "; its retraction is unmatched, and applies if it is resent"
+            raise _UnknownContributionError(message, seen)
         if record is not None and record.retraction is None and retraction_key in seen.records:
             retraction = msgspec.json.decode(seen.records[retraction_key].value, type=Retraction)
             record = msgspec.structs.replace(record, retraction=retraction)
@@ -285,11 +313,58 @@ class Ingest:
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
         return (await self._read_record(contribution_id))[0]
 
-    async def retract_contribution(self, retraction: Retraction) -> ContributionRecord:
+    async def _record_unmatched(
+        self, seen: TransactionResult, retraction: Retraction
+    ) -> UnmatchedRetraction | None:
+        """Return None if `seen` is outdated, since the contribution may have arrived."""
+        name, contribution_id = self._name, retraction.contribution_id
+        refuse_after_rollback(seen.records, name)
+        if (recorded := find_unmatched_retraction(seen.records, name, contribution_id)) is None:
+            key = keys.format_unmatched_key(name, contribution_id)
+            checked_keys = [
+                key,
+                self._head_key,
+                keys.format_contribution_key(name, contribution_id),
+                *held_uploads.list_review_keys(name, contribution_id),
+            ]
+            result = await self._coordinator.write_catalog(
+                {k: seen.get_revision(k) for k in checked_keys},
+                {key: msgspec.json.encode(retraction)},
+            )
+            if not result.succeeded:
+                return None
+            logger.warning("recorded an unmatched retraction", extra={"fields": retraction})
+        return UnmatchedRetraction(
+            part_type=name, retraction=recorded or retraction, state="unmatched"
+        )
+
+    async def list_unmatched_retractions(self) -> list[UnmatchedRetraction]:
+        prefixes = [keys.format_unmatched_key(self._name, ""), keys.format_entry_prefix(self._name)]
+        seen = await self.read_ledger(prefixes)
+        return await self._archive.fetcher.read_locally(
+            lambda: [
+                UnmatchedRetraction(part_type=self._name, retraction=item, state="unmatched")
+                for item in decode_unmatched_retractions(seen.records, self._name)
+                if keys.format_contribution_key(self._name, item.contribution_id)
+                not in seen.records
+                and self._history.get_contribution(item.contribution_id) is None
+            ]
+        )
+
+    async def retract_contribution(
+        self, retraction: Retraction
+    ) -> ContributionRecord | UnmatchedRetraction:
         """Record `retraction`. If the contribution already has one, that one stands."""
         key = keys.format_retraction_key(self._name, retraction.contribution_id)
         while True:
-            record, seen = await self._read_record(retraction.contribution_id)
+            try:
+                record, seen = await self._read_record(retraction.contribution_id)
+            except _UnknownContributionError as error:
+                if not may_be_resent(error.seen.records, retraction.contribution_id):
+                    raise
+                if unmatched := await self._record_unmatched(error.seen, retraction):
+                    return unmatched
+                continue
             if record.retraction is not None:
                 await self.replicate_tail_entry(seen, key)
                 return record

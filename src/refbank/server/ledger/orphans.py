@@ -22,6 +22,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
+from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
 from refbank.storage.blobs import MissingBlobError
 
 ORPHANS_PATH = "/internal/orphans"
@@ -196,7 +197,8 @@ class Orphans:
         entry_key = keys.format_contribution_key(name, contribution_id)
         retraction_key = keys.format_retraction_key(name, contribution_id)
         sequence_keys = format_entry_keys(name, item.contribution)[1:] if item.contribution else []
-        seen = await ingest.read_ledger([entry_key, retraction_key, *sequence_keys])
+        unmatched_key = keys.format_unmatched_key(name, contribution_id)
+        seen = await ingest.read_ledger([entry_key, retraction_key, unmatched_key, *sequence_keys])
         record = await archive.fetcher.read_locally(
             archive.store.history.get_contribution, contribution_id
         )
@@ -210,8 +212,9 @@ class Orphans:
                 [item.contribution.blob], archive.version, wait_for_all=False
             )
         is_retracted = retraction_key in seen.records or (record and record.retraction)
-        if item.retraction is not None and not is_retracted:
-            entries.append(item.retraction)
+        unmatched = find_unmatched_retraction(seen.records, name, contribution_id)
+        if (retraction := item.retraction or unmatched) is not None and not is_retracted:
+            entries.insert(0, retraction)
         if not entries:
             return True
         # The station may since have used the sequence for other vectors, which keep its key.
@@ -221,7 +224,7 @@ class Orphans:
             for key in format_entry_keys(name, entry)
             if key not in seen.records
         }
-        if not await ingest.append_to_tail(seen, puts, reset_keys):
+        if not await ingest.append_to_tail(seen, puts, [*reset_keys, unmatched_key]):
             return False
         await archive.replicate_entries(entries)
         logger.info("restored an orphan", extra={"fields": item.create_message()})

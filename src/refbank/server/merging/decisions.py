@@ -157,7 +157,7 @@ def create_commit_transaction(
     lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type
     revisions = {key: seen.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
     return Transaction(
-        {lease_key: token, **revisions},
+        {lease_key: token, keys.ROLLBACKS + part_type: 0, **revisions},
         {head_key: msgspec.json.encode(head)},
         [keys.format_tail_prefix(part_type), pending_key, lease_key, hold_key],
     )

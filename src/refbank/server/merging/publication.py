@@ -19,6 +19,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.rollbacks import refuse_after_rollback
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
@@ -77,12 +78,14 @@ class Publication:
                 self._head_key,
                 self._pending_key,
                 keys.FIRST_VERSION,
+                keys.ROLLBACKS + self._name,
                 keys.DISK_RESETS,
                 keys.format_entry_prefix(self._name),
             ],
         )
         if not result.succeeded:
             raise LeaseLostError(f"the merge lease of part_type={self._name!r} was taken over")
+        refuse_after_rollback(result.records, self._name)
         return result
 
     async def publish_version(self) -> None:

@@ -30,6 +30,8 @@ class MergeScheduler:
         self._merges = SingleFlight()
 
     def _should_start(self, name: str, work: PendingWork) -> bool:
+        if name in self._catalog.rollbacks:
+            return False
         part_type = self._catalog.part_types[name]
         group = self._catalog.list_group(part_type.group)
         pending_bytes = 4 * part_type.dimension * work.tail.row_count

@@ -7,7 +7,6 @@ import logging
 import numpy as np
 
 from refbank.errors import (
-    AuthenticationError,
     ConflictError,
     ContributionRejectedError,
     HeldForReviewError,
@@ -23,6 +22,7 @@ from refbank.station.contributions.lost_entries import rebuild_entry
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.quarantine import Neighborhood, Quarantine, measure_novelties
 from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.retractions import RetractionLog, repeat_retraction
 from refbank.station.contributions.summary import POOL_BYTES
 from refbank.station.contributions.untracked_contributions import (
     ForeignContribution,
@@ -40,8 +40,14 @@ class Delivery:
     """The exchange of one sync. Every step is idempotent, so a crash between two is harmless."""
 
     def __init__(
-        self, database: Database, reference_set: ReferenceSet, bank: PartTypeClient, now: float
+        self,
+        database: Database,
+        reference_set: ReferenceSet,
+        bank: PartTypeClient,
+        retractions: RetractionLog,
+        now: float,
     ) -> None:
+        self._retractions = retractions
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._outbox, self._now = Outbox(database), now
         self._quarantine = Quarantine(reference_set, self._outbox)
@@ -73,7 +79,9 @@ class Delivery:
         """A digest names one contribution in every restored cluster, whatever its receipt."""
         foreign = self._foreign.list_contributions().values()
         own = [[e.digest, *e.superset_digests] for e in entries if e.is_retracted]
-        return {item.digest for item in foreign if item.is_retracted}.union(*own)
+        return {item.digest for item in foreign if item.is_retracted}.union(
+            *own, self._retractions.digests
+        )
 
     def _apply_records(self, records: _Records, *, starts_sync: bool) -> None:
         sequences = [record.receipt.sequence for record in records.values()]
@@ -89,7 +97,9 @@ class Delivery:
         retracted_digests = self._list_retracted_digests(entries)
         for digest in retracted_digests & records.keys():
             if records[digest].retraction is None:
-                records[digest] = self._repeat_retraction(records[digest])
+                records[digest] = repeat_retraction(
+                    self._bank.client, records[digest], self._bank.timeout_seconds
+                )
         retracted_digests -= records.keys()
         retracted_digests |= {digest for digest, record in records.items() if record.retraction}
         self._quarantine_entries(
@@ -109,21 +119,6 @@ class Delivery:
         entry.review_state = entry.review_reason = None
         self._outbox.write_entry(entry)
         self.receipts += [receipt] if is_new else []
-
-    def _repeat_retraction(self, record: ContributionRecord) -> ContributionRecord:
-        """Repeat a retraction that a restore has lost. Each sync retries a refused one."""
-        bank, contribution_id = self._bank, record.receipt.contribution_id
-        logger.warning("a restore has lost the retraction of contribution_id=%s", contribution_id)
-        try:
-            return bank.client.retract_contribution(
-                bank.part_type,
-                contribution_id,
-                reason="repeats a retraction that a restore or a recovery lost",
-                timeout_seconds=bank.timeout_seconds,
-            )
-        except AuthenticationError as error:
-            logger.error("an administrator must repeat that retraction: %s", error)
-            return record
 
     def _prepare_resend(self, entry: OutboxEntry) -> None:
         logger.warning("the cluster lacks the acknowledged sequence=%d", entry.sequence)

@@ -25,6 +25,7 @@ from refbank.station.contributions.redundant_patches import (
 )
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
+from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Vectors
 
@@ -51,11 +52,13 @@ class Synchronizer:
         database: Database,
         reference_set: ReferenceSet,
         binding: ClusterBinding,
+        heads: HeadTracker,
         limits: SyncLimits,
         clock: Callable[[], float],
     ) -> None:
         self._database, self._reference_set, self._binding = database, reference_set, binding
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
+        self._heads = heads
         self.last_error: RefbankError | None = None
 
     @contextmanager
@@ -74,7 +77,7 @@ class Synchronizer:
     ) -> list[Receipt]:
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
-        delivery = Delivery(database, reference_set, bank, started_at)
+        delivery = Delivery(database, reference_set, bank, self._heads.retractions, started_at)
         array_ids = reference_set.list_array_ids()
         with database.update_properties() as properties:
             self._refill_budget(properties, started_at)
@@ -82,6 +85,7 @@ class Synchronizer:
         has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
         with self._record_errors():
             self._binding.check_cluster(bank.timeout_seconds)
+            self._heads.check_history(bank.timeout_seconds)
             cluster, head = self._binding.identity, bank.read_head()
             delivery.reconcile_ledger(head)
             delivery.send_entries()

@@ -18,6 +18,7 @@ from refbank.protocol.scores import ScoreResult
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.scorer import BankScorer
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.calibration import Calibrator, Threshold
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.freshness import check_freshness
@@ -29,6 +30,8 @@ from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
 from refbank.system.clock import read_uptime_seconds
 
+# How long a new version waits for the station to store its retractions.
+_VERDICT_ADOPTION_SECONDS, _REPLICA_ADOPTION_SECONDS = 0.25, 1.0
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 
@@ -64,6 +67,7 @@ class Inspector:
     floor: VersionFloor
     binding: ClusterBinding
     opening_check: OpeningCheck
+    heads: HeadTracker
     calibrator: Calibrator
     min_patch_count: int | None
     request_report: Callable[[], None]
@@ -122,6 +126,7 @@ class Inspector:
                 raise UnavailableError(f"version={result.version} was answered without a distance")
         if path == "cluster":
             self.binding.check_identity(bank.client.get_cluster_identity())
+            self.heads.adopt_version(result.version, _VERDICT_ADOPTION_SECONDS)
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",
@@ -191,6 +196,9 @@ class Inspector:
                 bank.score_patches(np.zeros((1, manifest.dimension), np.float32), manifest.version)
                 if (threshold := self.calibrator.threshold) is not None:
                     threshold.compute_value(bank, manifest.version, "background")
+        self.heads.adopt_version(
+            manifest.version, _REPLICA_ADOPTION_SECONDS, manifest.previous_digest
+        )
         self.floor.store_ahead(manifest.version, manifest.digest)
 
     def announce_version(self, version: int) -> None:

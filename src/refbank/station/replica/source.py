@@ -9,6 +9,7 @@ from typing import TypeVar
 from refbank.client.async_client import AsyncClient
 from refbank.client.sync_client import Client
 from refbank.errors import UnavailableError
+from refbank.protocol.heads import SignedHead
 from refbank.replication.source import HeadNotice, VersionSource
 from refbank.storage.blobs import BlobStore
 
@@ -16,7 +17,14 @@ T = TypeVar("T")
 
 
 class ClientSource:
-    def __init__(self, client: Client, part_type: str, blobs: BlobStore) -> None:
+    def __init__(
+        self,
+        client: Client,
+        part_type: str,
+        observe_head: Callable[[SignedHead], None],
+        blobs: BlobStore,
+    ) -> None:
+        self._observe_head = observe_head
         self._client, self._part_type, self._blobs = client, part_type, blobs
         self._source: VersionSource | None = None
 
@@ -34,7 +42,10 @@ class ClientSource:
             raise UnavailableError("the station's Client was closed") from None
 
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
-        return await self._call_source(lambda s: s.wait_for_head(known_version, wait_seconds))
+        notice = await self._call_source(lambda s: s.wait_for_head(known_version, wait_seconds))
+        if notice.signed is not None:
+            self._observe_head(notice.signed)
+        return notice
 
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
         await self._call_source(lambda source: source.fetch_blobs(digests))

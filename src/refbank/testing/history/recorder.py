@@ -13,7 +13,12 @@ from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, ReviewError, UnavailableError
-from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
+from refbank.protocol.ledger import (
+    ContributionRecord,
+    Receipt,
+    UnmatchedRetraction,
+    compute_contribution_id,
+)
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.reviews import HeldContribution
 from refbank.protocol.scores import ScoreResult
@@ -136,7 +141,7 @@ class RecordingClient(Client):
 
     def retract_contribution(
         self, part_type: str, contribution_id: str, **options: Any
-    ) -> ContributionRecord:
+    ) -> ContributionRecord | UnmatchedRetraction:
         identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
         self._record_event(events.RetractionCall(is_acknowledged=False, **identity))
         record = super().retract_contribution(part_type, contribution_id, **options)

@@ -1,0 +1,119 @@
+"""Detects that the whole cluster has gone back in time, as after snapshots of all nodes.
+
+No node can notice that. A station can prove it with a head that this cluster signed and that a
+quorum no longer has. The proof is a catalog record, on whose absence every acknowledgement and
+commit of the part type is conditional. Only a recovery removes it.
+"""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Iterable, Iterator, Mapping
+
+import msgspec
+
+from refbank.errors import UnavailableError
+from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, verify_head
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.messages import Problem
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Head, Rollback, decode_first_version, decode_head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.storage.metadata import Record
+
+logger = logging.getLogger(__name__)
+
+
+def describe_rollback(part_type: str, rollback: Rollback) -> str:
+    return (
+        f"the cluster has lost version={rollback.version} of part_type={part_type!r}, which it "
+        f"signed for {rollback.reported_by!r}, as after a restore of machine snapshots. Uploads, "
+        "retractions and publishing wait: stop the storage nodes, run `refbank cluster recover`, "
+        "and start them"
+    )
+
+
+def _decode_rollback(records: Mapping[str, Record], part_type: str) -> Rollback | None:
+    record = records.get(keys.ROLLBACKS + part_type)
+    return msgspec.json.decode(record.value, type=Rollback) if record else None
+
+
+def refuse_after_rollback(records: Mapping[str, Record], part_type: str) -> None:
+    if (rollback := _decode_rollback(records, part_type)) is not None:
+        raise UnavailableError(describe_rollback(part_type, rollback))
+
+
+def read_own_statement(
+    head: SignedHead, public_keys: Iterable[str], cluster_id: str | None, part_type: str
+) -> HeadStatement | None:
+    """Return the statement if this cluster has signed it for a version of `part_type`."""
+    for public_key in public_keys:
+        try:
+            statement = verify_head(public_key, part_type, head)
+        except UnavailableError:
+            continue
+        is_own = cluster_id is not None and get_cluster_id(statement.cluster) == cluster_id
+        return statement if is_own and statement.version > 0 else None
+    return None
+
+
+def _has_version(archive: Archive | None, head: Head | None, statement: HeadStatement) -> bool:
+    """The history index must have reached `head`."""
+    if archive is None or head is None or statement.version > head.version:
+        return False
+    history = archive.store.history
+    if history.get_manifest_digest(head.version) != head.digest:
+        raise UnavailableError(f"this node is still catching up to version={head.version}")
+    return history.get_manifest_digest(statement.version) == statement.digest
+
+
+class Rollbacks:
+    def __init__(self, coordinator: Coordinator, archives: Archives) -> None:
+        self._coordinator, self._archives = coordinator, archives
+
+    def list_problems(self) -> Iterator[Problem]:
+        for name, rollback in self._coordinator.catalog.rollbacks.items():
+            yield Problem("cluster_rolled_back", name, describe_rollback(name, rollback))
+
+    async def _open_archive(self, name: str, head: Head | None) -> Archive | None:
+        if head is None:
+            return None
+        archive = await self._archives.open_archive(name)
+        await archive.catch_up(head)
+        return archive
+
+    async def check_head(self, statement: HeadStatement, reported_by: str) -> HeadCheck:
+        """Look for the version in the history, and record a rollback if a quorum lacks it.
+
+        Only committed versions are signed, so a quorum read that starts now must include it.
+        """
+        name, coordinator = statement.part_type.name, self._coordinator
+        head = coordinator.catalog.heads.get(name)
+        if _has_version(await self._open_archive(name, head), head, statement):
+            return HeadCheck(outcome="present")
+        key = keys.ROLLBACKS + name
+        while True:
+            seen = await coordinator.transact(reads=[keys.HEADS + name, keys.FIRST_VERSION, key])
+            head = decode_head(seen.records, name)
+            if _has_version(await self._open_archive(name, head), head, statement):
+                return HeadCheck(outcome="present")
+            first_version = decode_first_version(seen.records)
+            if statement.version < first_version:  # A recovery has given it up.
+                return HeadCheck(outcome="obsolete")
+            rollback = _decode_rollback(seen.records, name)
+            if rollback is not None and rollback.version >= statement.version:
+                return HeadCheck(outcome="lost", message=describe_rollback(name, rollback))
+            rollback = Rollback(
+                version=statement.version,
+                digest=statement.digest,
+                reported_by=reported_by,
+                reported_at=time.time(),
+            )
+            logger.error("%s", describe_rollback(name, rollback))
+            await coordinator.write_catalog(
+                {k: seen.get_revision(k) for k in (key, keys.FIRST_VERSION)},
+                {key: msgspec.json.encode(rollback)},
+            )

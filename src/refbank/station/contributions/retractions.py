@@ -1,0 +1,95 @@
+"""The retractions of a station's own contributions, as of the newest version that it adopted.
+
+A sync may be an hour away, and holds the database's lock, so they have a file of their own.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from refbank.client.sync_client import Client
+from refbank.errors import AuthenticationError, NotFoundError
+from refbank.protocol.heads import HeadStatement
+from refbank.protocol.ledger import ContributionRecord
+from refbank.station.state_files import read_state_file, write_state_file
+
+logger = logging.getLogger(__name__)
+
+
+class _State(msgspec.Struct, frozen=True, kw_only=True):
+    version: int = 0  # the retractions of all versions up to this one are included
+    digests: frozenset[str] = frozenset()  # A digest names a contribution in every restore.
+
+
+def repeat_retraction(
+    client: Client, record: ContributionRecord, timeout_seconds: float
+) -> ContributionRecord:
+    """Repeat a retraction that a restore has lost. Each sync retries a refused one."""
+    receipt = record.receipt
+    logger.warning("the retraction of contribution_id=%s was lost", receipt.contribution_id)
+    try:
+        result = client.retract_contribution(
+            receipt.part_type,
+            receipt.contribution_id,
+            reason="repeats a retraction that a restore or a recovery lost",
+            timeout_seconds=timeout_seconds,
+        )
+    except AuthenticationError as error:
+        logger.error("an administrator must repeat that retraction: %s", error)
+        return record
+    return result if isinstance(result, ContributionRecord) else record
+
+
+class RetractionLog:
+    """One thread at a time may change it, and any may read it."""
+
+    def __init__(self, directory: Path, client: Client, part_type: str, station_id: str) -> None:
+        self._path, self._client = directory / "retractions", client
+        self._part_type, self._station_id = part_type, station_id
+        self._state = read_state_file(self._path, _State) or _State()
+
+    @property
+    def digests(self) -> frozenset[str]:
+        return self._state.digests
+
+    def _store_state(self, state: _State) -> None:
+        self._state = state
+        with contextlib.suppress(OSError):  # After a restart, the ledger is read again.
+            write_state_file(self._path, state)
+
+    def _list_changes(self, after_version: int, timeout_seconds: float) -> list[ContributionRecord]:
+        try:
+            return self._client.list_station_changes(
+                self._part_type,
+                self._station_id,
+                after_version=after_version,
+                timeout_seconds=timeout_seconds,
+            )
+        except NotFoundError:  # The part type is lost.
+            return []
+
+    def record_version(
+        self, version: int, head: HeadStatement | None, timeout_seconds: float
+    ) -> None:
+        """Read the ledger, unless `head` shows that no version up to `version` retracts more."""
+        retracted_version = version
+        if head is not None and head.version >= version:
+            version = head.version
+            retracted_version = (
+                version if head.retracted_version is None else head.retracted_version
+            )
+        if retracted_version > self._state.version:
+            records = self._list_changes(self._state.version, timeout_seconds)
+            digests = {record.receipt.digest for record in records if record.retraction}
+            self._store_state(_State(version=version, digests=self.digests | digests))
+
+    def repeat_retractions(self, timeout_seconds: float) -> None:
+        """Call it after a restore or a recovery. The next version is then read in full."""
+        for record in self._list_changes(0, timeout_seconds) if self.digests else ():
+            if record.retraction is None and record.receipt.digest in self.digests:
+                repeat_retraction(self._client, record, timeout_seconds)
+        self._store_state(_State(digests=self.digests))

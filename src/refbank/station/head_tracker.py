@@ -1,0 +1,189 @@
+"""What a station keeps of the versions that it adopts, in case the cluster loses them.
+
+It keeps the cluster's signed head, which proves a rollback, and the retractions of its own
+contributions, which it repeats after a restore or a recovery.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import random
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.heads import SignedHead, read_statement
+from refbank.protocol.identity import get_cluster_id
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.retractions import RetractionLog
+from refbank.station.state_files import read_state_file, write_state_file
+
+_POLL_SECONDS = 10.0
+_REPLICA_SILENCE_SECONDS = 30.0  # A replica's long polls make others unnecessary.
+_TIMEOUT_SECONDS = 2.0
+_MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
+
+logger = logging.getLogger(__name__)
+
+
+def is_behind(observed: SignedHead, stored: SignedHead) -> bool:
+    """Return whether the node that sent `observed` lacks `stored`. It may merely lag."""
+    new, old = read_statement(observed), read_statement(stored)
+    is_same_cluster = get_cluster_id(new.cluster) == get_cluster_id(old.cluster)
+    return is_same_cluster and new.version <= old.version and new.digest != old.digest
+
+
+def add_head(
+    heads: Sequence[SignedHead], observed: SignedHead, previous_digest: str | None
+) -> list[SignedHead]:
+    """Append `observed` if it is newer. It replaces only a head that it is known to follow."""
+    statement = read_statement(observed)
+    if statement.version == 0 or (heads and is_behind(observed, heads[-1])):
+        return list(heads)
+    kept = [h for h in heads if read_statement(h).digest not in (statement.digest, previous_digest)]
+    if len(kept) >= _MAX_HEAD_COUNT:
+        del kept[len(kept) // 2]
+    return [*kept, observed]
+
+
+class HeadTracker:
+    """Thread-safe."""
+
+    def __init__(
+        self,
+        directory: Path,
+        client: Client,
+        part_type: str,
+        station_id: str,
+        binding: ClusterBinding,
+    ) -> None:
+        self._client, self._part_type = client, part_type
+        self._binding = binding
+        self.retractions = RetractionLog(directory, client, part_type, station_id)
+        self._path = directory / "signed-heads"
+        # The newest is last. The others stay until the cluster has shown that it has them.
+        self._heads = read_state_file(self._path, list[SignedHead]) or []
+        self._update_lock, self._changed = threading.Lock(), threading.Condition()
+        self._replica_head: tuple[float, SignedHead] | None = None  # with its monotonic time
+        self._adopted: tuple[int, str | None] = (0, None)  # a version and its previous digest
+        # `adopt_version` does not wait for versions up to this one.
+        self._released_version = read_statement(self._heads[-1]).version if self._heads else 0
+        self._needs_check = self._is_requested = True
+        self._is_stopping = False
+        self._thread = threading.Thread(target=self._run_loop, name="refbank-heads", daemon=True)
+
+    def start(self) -> None:
+        self._thread.start()
+
+    def close(self) -> None:
+        with self._changed:
+            self._is_stopping = True
+            self._changed.notify_all()
+        self._thread.join()
+
+    def observe_head(self, head: SignedHead) -> None:
+        """Take a head from the replica's source. Never waits for the network or the disk."""
+        with self._changed:
+            self._replica_head = (time.monotonic(), head)
+            if self._heads and is_behind(head, self._heads[-1]) and not self._needs_check:
+                self._needs_check = self._is_requested = True
+                self._changed.notify_all()
+
+    def adopt_version(
+        self, version: int, timeout_seconds: float, previous_digest: str | None = None
+    ) -> None:
+        """Wait up to `timeout_seconds`, once for each version, until its retractions are stored."""
+        if version <= self._released_version:
+            return
+        with self._changed:
+            if version > self._adopted[0]:
+                self._adopted, self._is_requested = (version, previous_digest), True
+                self._changed.notify_all()
+            self._changed.wait_for(lambda: self._released_version >= version, timeout_seconds)
+        self._release_version(version)
+
+    def _release_version(self, version: int) -> None:
+        with self._changed:
+            self._released_version = max(self._released_version, version)
+            self._changed.notify_all()
+
+    def check_history(self, timeout_seconds: float) -> None:
+        """Raise UnavailableError if the cluster has lost a version that the station adopted."""
+        self._update_state(timeout_seconds, needs_check=True)
+
+    def _run_loop(self) -> None:
+        has_failed = False
+        while True:
+            with self._changed:
+                self._changed.wait_for(
+                    lambda: self._is_requested or self._is_stopping,
+                    _POLL_SECONDS * random.uniform(0.9, 1.1),
+                )
+                if self._is_stopping and (has_failed or not self._is_requested):
+                    return
+                self._is_requested = False
+            try:
+                self._update_state(_TIMEOUT_SECONDS)
+                has_failed = False
+            except Exception as error:  # The thread must outlive any failure.
+                logger.info("the station's signed head is not checked: %r", error)
+                has_failed = True
+
+    def _fetch_head(self, min_version: int, timeout_seconds: float) -> SignedHead | None:
+        """Return None if the part type is lost, or the node is of release 0.3.0."""
+        if (item := self._replica_head) is not None:
+            statement = read_statement(item[1])
+            is_own = get_cluster_id(statement.cluster) == get_cluster_id(self._binding.identity)
+            is_recent = time.monotonic() - item[0] < _REPLICA_SILENCE_SECONDS
+            if is_own and is_recent and statement.version >= min_version:
+                return item[1]
+        try:
+            return self._client.get_signed_head(self._part_type, timeout_seconds=timeout_seconds)
+        except NotFoundError:
+            return None
+
+    def _store_heads(self, heads: list[SignedHead]) -> None:
+        if heads != self._heads:
+            self._heads = heads
+            with contextlib.suppress(OSError):  # An older head is a proof too.
+                write_state_file(self._path, heads)
+
+    def _update_state(self, timeout_seconds: float, *, needs_check: bool = False) -> None:
+        with self._update_lock:
+            self._needs_check |= needs_check
+            (version, previous_digest), head = self._adopted, None
+            try:
+                observed = self._fetch_head(version, timeout_seconds)
+                if self._client.get_cluster_identity() != self._binding.identity:
+                    self._binding.check_cluster(timeout_seconds)
+                head, statement = observed, read_statement(observed) if observed else None
+                if statement is None or statement.version != version:
+                    previous_digest = None
+                self.retractions.record_version(version, statement, timeout_seconds)
+            finally:
+                self._release_version(version)
+                if head is not None:
+                    self._store_heads(add_head(self._heads, head, previous_digest))
+            if self._heads and (head is None or is_behind(head, self._heads[-1])):
+                self._needs_check = True
+            with contextlib.suppress(NotFoundError):  # from a node of release 0.3.0
+                self._check_heads(timeout_seconds)
+
+    def _check_heads(self, timeout_seconds: float) -> None:
+        for head in self._heads[: None if self._needs_check else -1]:
+            check = self._client.check_signed_head(
+                self._part_type, head, timeout_seconds=timeout_seconds
+            )
+            if check.outcome == "lost":
+                raise UnavailableError(check.message)
+            if check.outcome == "obsolete":
+                self.retractions.repeat_retractions(timeout_seconds)
+                with self._changed:  # An adopted cluster numbers its versions from 1.
+                    self._adopted, self._released_version = (0, None), 0
+            if check.outcome == "obsolete" or head != self._heads[-1]:
+                self._store_heads([other for other in self._heads if other != head])
+        self._needs_check = False

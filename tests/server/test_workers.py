@@ -4,6 +4,7 @@ import sys
 import pytest
 import uvloop
 
+from refbank.errors import UnavailableError
 from refbank.server.workers.pool import WorkerPool
 
 WRITER = """
@@ -28,3 +29,34 @@ def test_a_cancelled_worker_leaves_no_partial_blob(tmp_path):
         assert task.cancelled()
 
     uvloop.run(cancel_writer())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
+def test_the_kernel_kills_a_worker_before_its_node():
+    async def read_score_adjustment():
+        pool, source = WorkerPool(), "open('/proc/self/oom_score_adj').read()"
+        assert int(await pool.run_function("p", "builtins:eval", source)) == 1000
+        await pool.stop_idle_workers(0.0)
+
+    uvloop.run(read_score_adjustment())
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("import os; os.kill(os.getpid(), 9)", ["node-0/p"]),
+        ("import numpy; numpy.empty(2**58)", ["node-0/p"]),
+        ("import os; os._exit(1)", []),
+    ],
+)
+def test_a_worker_without_memory_is_a_problem_until_the_call_succeeds(source, expected):
+    async def fail_and_succeed():
+        pool = WorkerPool()
+        with pytest.raises(UnavailableError):
+            await pool.run_function("p", "builtins:exec", source)
+        assert [problem.subject for problem in pool.list_problems("node-0")] == expected
+        await pool.run_function("p", "builtins:exec", "pass")
+        assert list(pool.list_problems("node-0")) == []
+        await pool.stop_idle_workers(0.0)
+
+    uvloop.run(fail_and_succeed())

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import logging
 import secrets
 
@@ -134,6 +135,8 @@ class Node:
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
         self.reporter.add_problem_source(self._compactor.list_problems)
+        for pool in (self._workers, self.backlog.workers, self._compactor.workers):
+            self.reporter.add_problem_source(functools.partial(pool.list_problems, config.node_id))
 
     @property
     def is_admitted(self) -> bool:

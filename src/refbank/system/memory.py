@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import sys
+from pathlib import Path
 
 import psutil
 
@@ -26,6 +27,12 @@ def read_total_memory_bytes() -> int:
 
 def read_available_memory_bytes() -> int:
     return int(min(_read_machine_memory()[1], read_memory_limits()[1]))
+
+
+def prefer_as_oom_victim() -> None:
+    """Ask Linux to kill this process before others when the memory is exhausted."""
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
 
 
 def release_free_memory() -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Sequence
 from typing import Any, Literal, TypeVar
@@ -35,7 +36,7 @@ from refbank.protocol.messages import (
 from refbank.protocol.npy import encode_array
 from refbank.protocol.reviews import BATCH_IDS_HEADER, format_batch_ids
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
-from refbank.vectors import convert_to_rows
+from refbank.vectors import convert_to_array, convert_to_rows
 
 T = TypeVar("T")
 
@@ -46,6 +47,16 @@ PUBLICATION_TIMEOUT_SECONDS = 900.0
 def format_contribution_path(part_type: str, contribution_id: str) -> str:
     identifier = validate_name(contribution_id, "contribution_id")
     return format_path(part_type, "contributions", identifier)
+
+
+def _check_contribution_size(shape: tuple[int, ...]) -> None:
+    """Needs only the shape, since converting an oversized array could exhaust the memory."""
+    row_count, byte_count = math.prod(shape[:-1]), 4 * math.prod(shape)
+    if byte_count > MAX_CONTRIBUTION_BYTES or row_count > MAX_CONTRIBUTION_ROW_COUNT:
+        raise InvalidInputError(
+            f"vectors has {byte_count} bytes in {row_count} rows; the limit of one contribution is "
+            f"{MAX_CONTRIBUTION_BYTES} bytes and {MAX_CONTRIBUTION_ROW_COUNT} rows, so split it"
+        )
 
 
 class LedgerCalls(ScoringCalls, VersionCalls):
@@ -99,13 +110,9 @@ class LedgerCalls(ScoringCalls, VersionCalls):
             skip_review=skip_review,
             receipt_signature=receipt_signature,
         )
-        rows = convert_to_rows(vectors)
-        if rows.nbytes > MAX_CONTRIBUTION_BYTES or len(rows) > MAX_CONTRIBUTION_ROW_COUNT:
-            raise InvalidInputError(
-                f"vectors has {rows.nbytes} bytes in {len(rows)} rows; the limit of one "
-                f"contribution is {MAX_CONTRIBUTION_BYTES} bytes and "
-                f"{MAX_CONTRIBUTION_ROW_COUNT} rows, so split it"
-            )
+        values = convert_to_array(vectors, "vectors")
+        _check_contribution_size(values.shape)
+        rows = convert_to_rows(values)
         return await self._request_ledger(
             part_type,
             "POST",

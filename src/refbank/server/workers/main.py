@@ -13,6 +13,7 @@ import traceback
 
 from refbank.errors import RefbankError
 from refbank.storage.blobs import MissingBlobError
+from refbank.system.memory import prefer_as_oom_victim
 
 # Low enough that scoring threads preempt it; not so low that a busy machine misses P5.
 _NICENESS = 12
@@ -25,6 +26,7 @@ def _exit_with_parent(parent_id: int) -> None:
 
 
 def main() -> None:
+    prefer_as_oom_victim()  # The kernel would otherwise choose the larger, scoring process.
     with contextlib.suppress(AttributeError, OSError):
         os.nice(_NICENESS)
     threading.Thread(target=_exit_with_parent, args=(int(sys.argv[1]),), daemon=True).start()
@@ -38,6 +40,8 @@ def main() -> None:
             result = pkgutil.resolve_name(function_name)(*arguments, **options)
         except (MissingBlobError, OSError) as error:
             result = error
+        except MemoryError as error:
+            result = MemoryError(str(error))
         except Exception:
             result = RefbankError(f"{function_name} failed: {traceback.format_exc()}")
         reply = pickle.dumps(result)

@@ -6,9 +6,11 @@ import asyncio
 import contextlib
 import os
 import pickle
+import signal
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -16,6 +18,7 @@ from typing import Any
 import psutil
 
 from refbank.errors import UnavailableError
+from refbank.protocol.messages import Problem
 from refbank.server.concurrency import start_background_task
 from refbank.system.files import AtomicFile
 from refbank.system.memory import read_total_memory_bytes
@@ -24,6 +27,7 @@ _IDLE_SECONDS = 90.0
 _MAX_STOPPED_SECONDS = 5
 _MAX_BLOCKED_SECONDS = 180  # without CPU time, as on a hung disk
 _MEMORY_BYTES_PER_WORKER = 6 * 2**30
+_PROBLEM_SECONDS = 900.0  # for which the status lists a worker that ran out of memory
 
 
 @dataclass
@@ -31,6 +35,7 @@ class _Worker:
     process: asyncio.subprocess.Process
     part_type: str = ""  # whose bank it has cached
     idle_since: float = 0.0
+    was_killed_by_pool: bool = False
 
     def _list_partial_files(self) -> list[Path]:
         """Unlike `psutil.Process.open_files`, this does not touch a disk that may have stalled."""
@@ -44,6 +49,7 @@ class _Worker:
     def kill(self) -> None:
         """Also delete the blob that it is writing, which would stay until the node restarts."""
         paths = self._list_partial_files() if self.process.returncode is None else []
+        self.was_killed_by_pool = True
         with contextlib.suppress(ProcessLookupError):
             self.process.kill()
         for path in paths:
@@ -53,8 +59,13 @@ class _Worker:
     async def call_function(self, request: bytes) -> Any:
         assert self.process.stdin is not None and self.process.stdout is not None
         self.process.stdin.write(len(request).to_bytes(8, "little") + request)
-        size = int.from_bytes(await self.process.stdout.readexactly(8), "little")
-        return pickle.loads(await self.process.stdout.readexactly(size))
+        try:
+            size = int.from_bytes(await self.process.stdout.readexactly(8), "little")
+            return pickle.loads(await self.process.stdout.readexactly(size))
+        except asyncio.IncompleteReadError as error:
+            if await self.process.wait() == -signal.SIGKILL and not self.was_killed_by_pool:
+                raise MemoryError("the system killed it") from error
+            raise UnavailableError("the merge worker exited") from error
 
     async def kill_when_stalled(self) -> None:
         """A frozen worker must not keep its node's lease alive."""
@@ -82,10 +93,23 @@ class WorkerPool:
         self._slots = asyncio.Semaphore(min(max(worker_count, 2), 4))
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
+        # By part type and function, until that call succeeds.
+        self._out_of_memory_at: dict[tuple[str, str], float] = {}
 
     @property
     def is_full(self) -> bool:
         return self._slots.locked()
+
+    def list_problems(self, node_id: str) -> Iterator[Problem]:
+        for (part_type, _), failed_at in self._out_of_memory_at.items():
+            if time.monotonic() - failed_at < _PROBLEM_SECONDS:
+                yield Problem(
+                    "worker_out_of_memory",
+                    f"{node_id}/{part_type}",
+                    f"A merge worker of {part_type} was killed or could not allocate memory, so "
+                    "publishing may wait; scoring continues. The node's limit is "
+                    f"{read_total_memory_bytes() / 1e9:.1f} GB; raise it (docs/sizing.md).",
+                )
 
     async def _take_worker(self, part_type: str) -> _Worker:
         self._idle = [worker for worker in self._idle if worker.process.returncode is None]
@@ -114,13 +138,17 @@ class WorkerPool:
                 result = await worker.call_function(
                     pickle.dumps((function_name, arguments, options))
                 )
+                if isinstance(result, MemoryError):
+                    raise result
             except BaseException as error:
                 worker.kill()
-                if isinstance(error, asyncio.IncompleteReadError):
-                    raise UnavailableError("the merge worker exited") from error
+                if isinstance(error, MemoryError):
+                    self._out_of_memory_at[part_type, function_name] = time.monotonic()
+                    raise UnavailableError(f"the worker ran out of memory: {error}") from error
                 raise
             finally:
                 watchdog.cancel()
+            self._out_of_memory_at.pop((part_type, function_name), None)
             worker.part_type, worker.idle_since = part_type, time.monotonic()
             self._idle.append(worker)
         if isinstance(result, Exception):

@@ -11,6 +11,7 @@ from refbank.protocol.limits import MAX_SEQUENCE
 
 REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
+MAX_REPORTED_ID_COUNT = 20
 # The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
 # a contribution.
 UNKNOWN_RESIDUAL_RADIUS = 1e30
@@ -35,6 +36,10 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe
     reject_rate: _Share | None = None  # of the parts that passed or failed
     uninspected_share: _Share | None = None
+    has_shift: bool = False  # its recent parts differ from its calibration parts
+    unconfirmed_batch_count: Annotated[int, Meta(ge=0)] = 0
+    # The oldest of them.
+    unconfirmed_batch_ids: Annotated[tuple[int, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)] = ()
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -130,6 +130,24 @@ def find_station_problems(
             "it may reject normal parts. Review the recent contributions and retractions, then "
             "call calibrate_threshold with current normal parts.",
         )
+    if received.report.has_shift:
+        yield Problem(
+            kind="station_shift",
+            subject=subject,
+            message=f"The recent parts of station {received.station_id} on {part_type} differ from "
+            "its calibration parts, so it shares no approved part. Check its lens, focus and "
+            "lighting. If the change is intended, call calibrate_threshold with current parts.",
+        )
+    if count := received.report.unconfirmed_batch_count:
+        batch_ids = received.report.unconfirmed_batch_ids
+        yield Problem(
+            kind="station_unconfirmed_batches",
+            subject=subject,
+            message=f"Station {received.station_id} keeps {count} approval batches of {part_type} "
+            f"that are unlike its calibration parts: {', '.join(map(str, batch_ids))}"
+            f"{', ...' * (count > len(batch_ids))}. Look at their images, then call confirm_batch "
+            "or withdraw_batch for each.",
+        )
     if received.has_concurrent_session or received.report.has_shared_id:
         yield Problem(
             kind="shared_station_id",

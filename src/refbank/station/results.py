@@ -8,7 +8,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.station.inspection.calibration import Calibration
+from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
 
@@ -53,6 +53,9 @@ class StationState:
     unsent_contribution_count: int
     used_disk_bytes: int
     quarantined_batch_ids: list[int]
+    # Unlike the calibration parts, so they stay at the station until `confirm_batch`.
+    unconfirmed_batch_ids: list[int]
+    unconfirmed_reasons: dict[int, str]  # by batch ID
     held_uploads: list[HeldUpload]
     rejected_contribution_ids: list[str]
     # Acknowledged or held, and not retracted, although they hold quarantined patches.
@@ -60,6 +63,10 @@ class StationState:
     floor_version: int | None
     calibration: Calibration | None
     needs_recalibration: bool
+    has_shift: bool  # the recent parts differ from the calibration parts in one direction
+    recent_part_count: int  # the newest verdicts since the station was opened; at most 1,000
+    reject_rate: float | None  # among those that were inspected
+    uninspected_share: float | None
     has_shared_id: bool  # another PC uses this station ID
     cluster_id: str | None  # of the cluster that the state directory belongs to
     last_sync_error: str | None

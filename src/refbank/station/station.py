@@ -29,24 +29,32 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
-from refbank.protocol.stations import MAX_REASON_LENGTH, ReceivedReport, StationReport
+from refbank.protocol.stations import (
+    MAX_REASON_LENGTH,
+    MAX_REPORTED_ID_COUNT,
+    ReceivedReport,
+    StationReport,
+)
 from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.approvals import Approvals
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.head_tracker import HeadTracker
-from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibration, Calibrator
+from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.outcome_window import OutcomeWindow
+from refbank.station.inspection.part_monitor import PartMonitor
 from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
+from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.source import ClientSource
@@ -55,7 +63,6 @@ from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
 from refbank.station.state_directory import open_state_directory
 from refbank.system.cores import count_available_cores
-from refbank.vectors import reshape_to_rows
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
 DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
@@ -192,6 +199,10 @@ class Station:
                 directory, self._bank, max_threshold_increase, self._reports.request_report
             )
             stack.callback(self._calibrator.close)
+            self._monitor = PartMonitor(directory, self._calibrator, self._reports.request_report)
+            self._approvals = Approvals(
+                self._database, self._reference_set, min_patch_count, self._reports.request_report
+            )
             self._reports.start()
             stack.callback(self._reports.close)
             self._inspector = Inspector(
@@ -310,9 +321,11 @@ class Station:
         cluster otherwise or at the timeout.
         """
         self._check_open()
+        deadline = time.monotonic() + timeout_seconds
         wait_until_ready(
             self._paths, self._bank, self._opening_check, self._get_dimension, timeout_seconds
         )
+        self._calibrator.wait_for_outlier_search(deadline - time.monotonic())
 
     def _get_dimension(self, timeout_seconds: float) -> int:
         """A usable replica makes the cluster unnecessary."""
@@ -323,15 +336,19 @@ class Station:
         return self._fetch_dimension(timeout_seconds)
 
     def add_approved_patches(self, patches: ArrayLike) -> int:
-        """Store one approval batch durably, and return its batch ID. Needs no cluster."""
+        """Store one approval batch durably, and return its batch ID. Needs no cluster.
+
+        A batch with a part that is unlike the calibration parts, or one that is approved during a
+        shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared.
+        """
         self._check_open()
-        with self._database.open_transaction():
-            with self._database.update_properties() as properties:
-                rows = reshape_to_rows(patches, properties.dimension, name="patches")
-                properties.dimension = rows.shape[1]
-            if len(rows) == 0:
-                raise InvalidInputError("patches is empty; expected at least one row")
-            return self._reference_set.add_batch(rows)
+        model = parts.model if (parts := self._calibrator.parts) else None
+        return self._approvals.add_batch(patches, model, self._monitor.has_shift)
+
+    def confirm_batch(self, batch_id: int) -> None:
+        """Let the next sync share an unconfirmed batch, once a person has seen its images."""
+        self._check_open()
+        self._approvals.confirm_batch(batch_id)
 
     def sync_contributions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -363,6 +380,7 @@ class Station:
         normal_parts: Iterable[ArrayLike],
         false_reject_rate: float = 0.01,
         *,
+        exclude_outliers: bool = True,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> Calibration:
         """Set the threshold from normal parts that were never approved into the bank.
@@ -370,13 +388,20 @@ class Station:
         Each item of `normal_parts` holds the patches of one part. At least
         1 / `false_reject_rate` - 1 parts are needed. The station keeps them, and recalibrates in
         the background on each new version. `timeout_seconds` applies to each request.
+        Parts that score far above the others, or are unlike them, are set aside and listed in
+        `outlier_indices`. Pass `exclude_outliers=False` once a person has found them normal.
         """
         self._check_open()
         dimension = self._get_dimension(timeout_seconds)
         floor = self._bank.client.get_floor(self.part_type)
         self._paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
         return self._calibrator.calibrate_threshold(
-            normal_parts, dimension, self._min_patch_count, false_reject_rate, timeout_seconds
+            normal_parts,
+            dimension,
+            self._min_patch_count,
+            false_reject_rate,
+            exclude_outliers,
+            timeout_seconds,
         )
 
     def inspect_part(
@@ -403,6 +428,7 @@ class Station:
             verdict = self._inspector.inspect_part(
                 part, top_count, above_threshold_only, timeout_seconds
             )
+            verdict = self._monitor.check_part(part, verdict)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
@@ -428,6 +454,7 @@ class Station:
         choice = self._paths.select_paths()
         threshold, rates = self._calibrator.threshold, self._outcomes.compute_rates()
         stall = self._paths.get_status().describe_stall(time.monotonic())
+        unconfirmed_ids = list(self._reference_set.list_unconfirmed_batches())
         report = StationReport(
             session_id=session_id,
             version=None if floor is None else floor[0],
@@ -442,6 +469,9 @@ class Station:
             recent_part_count=rates.part_count,
             reject_rate=rates.reject_rate,
             uninspected_share=rates.uninspected_share,
+            has_shift=self._monitor.has_shift,
+            unconfirmed_batch_count=len(unconfirmed_ids),
+            unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
         )
         return client.send_station_report(
             self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
@@ -459,6 +489,8 @@ class Station:
             floor, error = self._floor.value, self._synchronizer.last_error
             threshold, cluster = self._calibrator.threshold, self._binding.identity
             choice, replica = self._paths.select_paths(), self._paths.get_status()
+            unconfirmed = self._reference_set.list_unconfirmed_batches()
+            rates = self._outcomes.compute_rates()
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
@@ -468,6 +500,8 @@ class Station:
                 ),
                 used_disk_bytes=self._database.count_used_bytes(),
                 quarantined_batch_ids=quarantined_ids,
+                unconfirmed_batch_ids=list(unconfirmed),
+                unconfirmed_reasons=unconfirmed,
                 held_uploads=[
                     HeldUpload(
                         contribution_id=self._compute_contribution_id(entry),
@@ -490,6 +524,10 @@ class Station:
                 floor_version=None if floor is None else floor[0],
                 calibration=None if threshold is None else threshold.calibration,
                 needs_recalibration=self._needs_recalibration(),
+                has_shift=self._monitor.has_shift,
+                recent_part_count=rates.part_count,
+                reject_rate=rates.reject_rate,
+                uninspected_share=rates.uninspected_share,
                 has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
                 cluster_id=None if cluster is None else cluster.cluster_id,
                 last_sync_error=None if error is None else str(error),

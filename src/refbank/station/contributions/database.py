@@ -19,7 +19,7 @@ from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 2
+STATION_FORMAT_VERSION = 3
 
 # The vectors are in a table of their own, so that an update never rewrites them.
 _FIRST_SCHEMA = """
@@ -46,7 +46,19 @@ CREATE TABLE foreign_contributions (digest TEXT PRIMARY KEY, encoded BLOB NOT NU
 PRAGMA user_version = 2;
 COMMIT;
 """
-_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA)  # by the format version that each starts from
+_THIRD_SCHEMA = """
+BEGIN;
+CREATE TABLE confirmations (
+    batch_id INTEGER PRIMARY KEY, reason TEXT NOT NULL, is_confirmed INTEGER NOT NULL);
+CREATE INDEX segments_by_batch ON segments (batch_id);
+CREATE VIEW unconfirmed_batches AS
+    SELECT batch_id, reason FROM confirmations JOIN batches USING (batch_id)
+    WHERE NOT is_confirmed AND NOT is_quarantined AND batch_id IN (SELECT batch_id FROM segments);
+PRAGMA user_version = 3;
+COMMIT;
+"""
+# By the format version that each starts from.
+_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA)
 
 logger = logging.getLogger(__name__)
 

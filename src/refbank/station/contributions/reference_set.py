@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.errors import InvalidInputError, OverloadedError
+from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.station.contributions.database import Database
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -74,7 +74,8 @@ class ReferenceSet:
             if not self.evict_segments(byte_count):
                 raise OverloadedError(
                     f"disk_budget_bytes={self._disk_budget_bytes} is used up by patches that are "
-                    "not yet summarized or sent; call sync_contributions, then retry"
+                    "not yet summarized or sent; confirm or withdraw any unconfirmed batches, call "
+                    "sync_contributions, then retry"
                 )
             batch_id = self._database.insert_row("batches", None, False)
             for start in starts:
@@ -184,7 +185,10 @@ class ReferenceSet:
         return int(patch_count), int(waiting_count)
 
     def count_unsummarized_patches(self) -> int:
-        statement = "SELECT total(row_count) FROM segments WHERE residual_radius IS NULL"
+        statement = (
+            "SELECT total(row_count) FROM segments WHERE residual_radius IS NULL "
+            "AND batch_id NOT IN (SELECT batch_id FROM unconfirmed_batches)"
+        )
         return int(self._database.run_query(statement)[0][0])
 
     def list_batch_ids(self) -> list[int]:
@@ -194,6 +198,36 @@ class ReferenceSet:
     def list_quarantined_batch_ids(self) -> list[int]:
         statement = "SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
         return [batch_id for (batch_id,) in self._database.run_query(statement)]
+
+    def require_confirmation(self, batch_id: int, reason: str) -> bool:
+        """Return False if the batch is already summarized, waiting or confirmed."""
+        with self._database.open_transaction():
+            self._database.run_query(
+                "INSERT OR IGNORE INTO confirmations SELECT batch_id, ?, FALSE FROM segments "
+                "WHERE batch_id = ? AND residual_radius IS NULL",
+                reason,
+                batch_id,
+            )
+            return bool(self._database.run_query("SELECT changes()")[0][0])
+
+    def list_unconfirmed_batches(self) -> dict[int, str]:
+        """Return the reason by batch ID."""
+        statement = "SELECT batch_id, reason FROM unconfirmed_batches ORDER BY batch_id"
+        return dict(self._database.run_query(statement))
+
+    def confirm_batch(self, batch_id: int) -> None:
+        with self._database.open_transaction():
+            if batch_id in self.list_quarantined_batch_ids():
+                raise InvalidInputError(
+                    f"batch_id={batch_id} is quarantined; approve its patches again to share them"
+                )
+            if batch_id not in self.list_batch_ids():
+                raise NotFoundError(f"the station stores no batch with batch_id={batch_id!r}")
+            self._database.run_query(
+                "INSERT INTO confirmations VALUES (?, '', TRUE) "
+                "ON CONFLICT (batch_id) DO UPDATE SET is_confirmed = TRUE",
+                int(batch_id),
+            )
 
     def quarantine_batches(self, batch_ids: Iterable[int]) -> None:
         """Exclude the batches from every later contribution, also if they are evicted."""

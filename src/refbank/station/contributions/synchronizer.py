@@ -120,10 +120,11 @@ class Synchronizer:
                 score_uncovered(self._database, self._reference_set, bank, manifest, array_ids)
 
     def _exclude_held(self, array_ids: list[int]) -> list[int]:
-        """The rest of a held upload's batches waits too, or it would get later summaries held."""
+        """Omit unconfirmed batches, and those of a held upload, whose rest would be held too."""
         entries = filter(OutboxEntry.awaits_review, self._outbox.list_entries())
-        held_ids = self._reference_set.list_array_ids({i for e in entries for i in e.batch_ids})
-        return sorted(set(array_ids).difference(held_ids))
+        batch_ids = {i for e in entries for i in e.batch_ids}
+        batch_ids.update(self._reference_set.list_unconfirmed_batches())
+        return sorted(set(array_ids).difference(self._reference_set.list_array_ids(batch_ids)))
 
     def _refill_budget(self, properties: Properties, now: float) -> None:
         rate = self._limits.upload_vectors_per_hour

@@ -114,7 +114,7 @@ class Inspector:
         above_threshold_only: bool,
         options: CallOptions,
     ) -> Verdict | None:
-        """Return None if a concurrent call has returned a newer version in the meantime."""
+        """Return None if the version or the threshold became outdated in the meantime."""
         if path == "local" and (observed := bank.client.get_cluster_identity()) is not None:
             self.binding.check_identity(observed)  # A restore makes the replica unusable.
         threshold = self.calibrator.threshold  # read once, since a recalibration replaces it
@@ -141,6 +141,9 @@ class Inspector:
             verdict = self._apply_threshold(
                 verdict, threshold, bank.limit_timeout(options), part.shape
             )
+            if verdict.outcome == "pass" and threshold.may_include_outliers:
+                self.calibrator.wait_for_outlier_search(options.timeout_seconds or 0.0)
+                return None
         required_version = self.paths.get_status().required_version
         verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
         if self.floor.advance_version(result.version, result.digest):

@@ -33,3 +33,17 @@ def check_grid_width(shape: tuple[int, ...], part_patch_count: int, name: str) -
             f"{name} has shape {shape}, which is {shape[-3]} parts of {part_patch_count} patches; "
             f"{_EXPECTED}"
         )
+
+
+def find_part_patch_count(shape: tuple[int, ...], min_count: int, max_count: int) -> int | None:
+    """Return the patch count of each part in an array of `shape`, or None if it is not whole parts.
+
+    The calibration parts have `min_count` to `max_count` patches, and others may vary a bit more.
+    """
+    margin = (max_count - min_count + 1) // 2
+    counts = [math.prod(shape[start:-1]) for start in reversed(range(len(shape) - 1))]
+    for count in counts:
+        if max(min_count - margin, 1) <= count <= max_count + margin:
+            return count
+    # Concatenated parts can be told apart only if their patch count is fixed.
+    return min_count if min_count == max_count and counts[-1] % min_count == 0 else None

@@ -120,7 +120,9 @@ def run_line(config: LineConfig) -> None:
         threading.Thread(target=_inspect_forever, args=arguments, daemon=True).start()
     while station.get_state().calibration is None:
         try:
-            station.calibrate_threshold(select_held_out_parts(normal_patches), FALSE_REJECT_RATE)
+            # The checker recomputes each threshold from all of these parts.
+            parts = select_held_out_parts(normal_patches)
+            station.calibrate_threshold(parts, FALSE_REJECT_RATE, exclude_outliers=False)
         except (RefbankError, OSError) as error:
             logger.warning("the calibration failed: %r", error)
             time.sleep(1.0)

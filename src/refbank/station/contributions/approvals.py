@@ -1,0 +1,91 @@
+"""Stores approval batches. Those unlike the calibration parts wait for a person's confirmation."""
+
+from __future__ import annotations
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from numpy.typing import ArrayLike, NDArray
+
+from refbank.errors import InvalidInputError
+from refbank.station.contributions.database import Database
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.inspection.part_model import PartModel, summarize_part
+from refbank.station.inspection.part_shapes import find_part_patch_count
+from refbank.station.inspection.shift_window import WINDOW_PART_COUNT, ShiftWindow
+from refbank.vectors import convert_to_array, reshape_to_rows
+
+_SHIFT_REASON = "it was approved during a shift of the inspected parts"
+_APPROVAL_SHIFT_REASON = "it is one of a run of approved parts that differ in the same way"
+
+logger = logging.getLogger(__name__)
+
+
+class Approvals:
+    """Thread-safe: the database's lock also guards the window."""
+
+    def __init__(
+        self,
+        database: Database,
+        reference_set: ReferenceSet,
+        min_patch_count: int | None,
+        on_change: Callable[[], None],
+    ) -> None:
+        """`on_change` is called when a batch starts to wait, or is confirmed."""
+        self._database, self._reference_set = database, reference_set
+        self._min_patch_count, self._on_change = min_patch_count, on_change
+        # Approved parts need not have been inspected, so they have a window of their own.
+        self._window: tuple[PartModel, ShiftWindow] | None = None
+        self._window_batch_ids: deque[int] = deque(maxlen=WINDOW_PART_COUNT)  # newest first
+
+    def add_batch(self, patches: ArrayLike, model: PartModel | None, has_shift: bool) -> int:
+        """`model` is None without a calibration. `has_shift` is that of the inspected parts."""
+        array = convert_to_array(patches, "patches")
+        with self._database.open_transaction():
+            with self._database.update_properties() as properties:
+                rows = reshape_to_rows(array, properties.dimension, name="patches")
+                properties.dimension = rows.shape[1]
+            if len(rows) == 0:
+                raise InvalidInputError("patches is empty; expected at least one row")
+            batch_id = self._reference_set.add_batch(rows)
+            reasons = {} if model is None else self._check_parts(batch_id, rows, array.shape, model)
+            if has_shift:
+                reasons.setdefault(batch_id, _SHIFT_REASON)
+            reasons = {
+                key: reason
+                for key, reason in reasons.items()
+                if self._reference_set.require_confirmation(key, reason)
+            }
+        for key, reason in reasons.items():
+            logger.warning("batch_id=%d stays at the station until confirm_batch: %s", key, reason)
+            self._on_change()
+        return batch_id
+
+    def _check_parts(
+        self, batch_id: int, rows: NDArray[Any], shape: tuple[int, ...], model: PartModel
+    ) -> dict[int, str]:
+        """Return the reason for each batch that should wait, which may be an earlier one."""
+        patch_count = find_part_patch_count(
+            shape, self._min_patch_count or model.min_patch_count, model.max_patch_count
+        )
+        if patch_count is None:
+            return {}
+        if self._window is None or self._window[0] is not model:
+            self._window = model, ShiftWindow(rows.shape[1])
+        reasons: dict[int, str] = {}
+        for index, start in enumerate(range(0, len(rows), patch_count)):
+            summary = summarize_part(rows[start : start + patch_count])
+            if difference := model.find_difference(summary):
+                subject = "the part" if len(rows) == patch_count else f"part {index}"
+                reason = f"{subject} is unlike the calibration parts: {difference}"
+                reasons.setdefault(batch_id, reason)
+            self._window_batch_ids.appendleft(batch_id)
+            for age in self._window[1].add_offset(model.compute_offset(summary)):
+                reasons.setdefault(self._window_batch_ids[age], _APPROVAL_SHIFT_REASON)
+        return reasons
+
+    def confirm_batch(self, batch_id: int) -> None:
+        self._reference_set.confirm_batch(batch_id)
+        self._on_change()

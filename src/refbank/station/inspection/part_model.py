@@ -1,0 +1,108 @@
+"""Tells whether a whole part is like the calibration parts. No I/O.
+
+Patch distances only show that each patch occurs in some normal part, which is also true of a black
+frame. So a part is also compared by the mean and the spread of its patches. The model does not
+depend on the bank. journal/station-whole-parts.md has the measurements behind the constants.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.vectors import Vectors
+
+MAX_PART_DISTANCE = 2.0  # 1 is the distance of a calibration part at _QUANTILE
+_QUANTILE = 0.9  # Up to a tenth of the calibration parts can be arbitrary.
+_MIN_SPREAD_RATIO = 0.85  # to the smallest spread of a calibration part
+_BLANK_SPREAD_RATIO = 0.4  # to the median spread; such a calibration part sets no limit
+# Few calibration parts and few patches give noisy estimates, so their limits are wider.
+_FULL_PART_COUNT, _PART_COUNT_NOISE = 99, 8.0
+_PATCH_COUNT_NOISE = 2.4
+_CHUNK_VALUE_COUNT = 2**15  # keeps the temporary array in the cache
+
+
+@dataclass(frozen=True)
+class PartSummary:
+    mean: NDArray[np.float64]  # of each channel
+    spread: float  # the patches' root mean square deviation from `mean`, for each channel
+    patch_count: int
+
+
+def summarize_part(rows: NDArray[Any]) -> PartSummary:
+    """`rows` has the shape (patch_count, dimension). BLAS is avoided, as it would start threads."""
+    # Subtracting one patch prevents cancellation in features that are far from the origin.
+    origin: Vectors = rows[len(rows) // 2].astype(np.float32)
+    sums, square_sum = np.zeros(len(origin)), 0.0
+    chunk_size = _CHUNK_VALUE_COUNT // len(origin)
+    for start in range(0, len(rows), chunk_size):
+        offsets = np.subtract(rows[start : start + chunk_size], origin, dtype=np.float32)
+        sums += np.einsum("ij->j", offsets)
+        square_sum += float(np.einsum("ij,ij->", offsets, offsets))
+    mean = sums / len(rows)
+    variance = square_sum / rows.size - float(np.square(mean).mean())
+    return PartSummary(mean + origin, math.sqrt(max(variance, 0.0)), len(rows))
+
+
+def _compute_min_spread_ratio(patch_count: int) -> float:
+    return min(_MIN_SPREAD_RATIO, 1 - _PATCH_COUNT_NOISE / math.sqrt(patch_count))
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class PartModel:
+    center: NDArray[np.float64]
+    scale: NDArray[np.float64]  # of each channel; infinite if the parts show no variation at all
+    smallest_spread: float
+    min_patch_count: int
+    max_patch_count: int
+
+    def compute_offset(self, summary: PartSummary) -> NDArray[np.float64]:
+        """Return the offset of the mean, in the units of MAX_PART_DISTANCE."""
+        noise_correction = math.sqrt(min(1.0, summary.patch_count / self.min_patch_count))
+        return (summary.mean - self.center) / self.scale * noise_correction
+
+    def find_difference(self, summary: PartSummary) -> str | None:
+        """Return how the part is unlike the calibration parts, or None if it is like them."""
+        min_spread = _compute_min_spread_ratio(summary.patch_count) * self.smallest_spread
+        if summary.spread < min_spread:
+            return f"its patches vary by {summary.spread:.3g}; expected at least {min_spread:.3g}"
+        if not (distance := np.linalg.norm(self.compute_offset(summary))) <= MAX_PART_DISTANCE:
+            return (
+                f"its mean feature is at the relative distance {distance:.2f}; expected at most "
+                f"{MAX_PART_DISTANCE:g}"
+            )
+        return None
+
+
+def fit_part_model(summaries: Sequence[PartSummary], exclude_outliers: bool) -> PartModel:
+    """Without `exclude_outliers`, the limits are widened until they accept all of `summaries`."""
+    means = np.array([summary.mean for summary in summaries])
+    spreads = np.array([summary.spread for summary in summaries])
+    patch_counts = [summary.patch_count for summary in summaries]
+    center = np.median(means, axis=0)
+    scale = np.quantile(np.abs(means - center), _QUANTILE, axis=0)
+    # Nearly constant channels must not dominate the distance, and very repeatable parts must not
+    # make a change count that is below the standard error of a mean.
+    standard_error = float(np.median(spreads)) / math.sqrt(min(patch_counts))
+    min_scale = max(float(np.median(scale[scale > 0])) if scale.any() else 0.0, standard_error)
+    scale = np.maximum(scale, min_scale or math.inf)
+    distances = np.linalg.norm((means - center) / scale, axis=1)
+    unit = max(np.quantile(distances, _QUANTILE), np.linalg.norm(standard_error / scale)) or 1.0
+    unit *= 1 + _PART_COUNT_NOISE * max(0.0, 1 / len(summaries) - 1 / _FULL_PART_COUNT)
+    if exclude_outliers:
+        spreads = spreads[distances <= MAX_PART_DISTANCE * unit]
+        spreads = spreads[spreads >= _BLANK_SPREAD_RATIO * np.median(spreads)]
+    else:
+        unit = max(unit, distances.max() / (_MIN_SPREAD_RATIO * MAX_PART_DISTANCE))
+    return PartModel(
+        center=center,
+        scale=scale * unit,
+        smallest_spread=float(spreads.min()),
+        min_patch_count=min(patch_counts),
+        max_patch_count=max(patch_counts),
+    )

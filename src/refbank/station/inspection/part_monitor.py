@@ -1,0 +1,71 @@
+"""Applies the whole-part check to inspected parts, and detects a shift of the recent ones."""
+
+from __future__ import annotations
+
+import dataclasses
+import logging
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from numpy.typing import NDArray
+
+from refbank.station.inspection.calibration import Calibrator
+from refbank.station.inspection.held_out_parts import HeldOutParts
+from refbank.station.inspection.part_model import summarize_part
+from refbank.station.inspection.shift_window import ShiftWindow
+from refbank.station.results import Verdict
+from refbank.station.state_files import read_state_file, write_state_file
+
+logger = logging.getLogger(__name__)
+
+
+class PartMonitor:
+    """Thread-safe. A shift is stored, so that a restart does not end it."""
+
+    def __init__(
+        self, directory: Path, calibrator: Calibrator, on_change: Callable[[], None]
+    ) -> None:
+        """`on_change` is called when a shift starts or ends."""
+        self._path, self._calibrator, self._on_change = directory / "shift", calibrator, on_change
+        self._lock = threading.Lock()
+        # A shift is relative to one set of calibration parts, which their digest identifies.
+        self._shifted_digest = read_state_file(self._path, str) or None
+        self._window: tuple[HeldOutParts, ShiftWindow] | None = None
+
+    @property
+    def has_shift(self) -> bool:
+        parts = self._calibrator.parts
+        return parts is not None and parts.file.digest == self._shifted_digest
+
+    def check_part(self, part: NDArray[Any], verdict: Verdict) -> Verdict:
+        """Turn a pass into "not_inspected" if the part is unlike the calibration parts."""
+        if verdict.outcome == "not_inspected" or (parts := self._calibrator.parts) is None:
+            return verdict
+        summary = summarize_part(part.reshape(-1, part.shape[-1]))
+        self._update_shift(parts, parts.model.compute_offset(summary))
+        if verdict.outcome == "pass" and (difference := parts.model.find_difference(summary)):
+            reason = (
+                f"the part is unlike the calibration parts: {difference}. Check the lens, the "
+                "focus, the lighting and that the right part is in view"
+            )
+            return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        return verdict
+
+    def _update_shift(self, parts: HeldOutParts, offset: NDArray[Any]) -> None:
+        with self._lock:
+            had_shift = parts.file.digest == self._shifted_digest
+            if self._window is None or self._window[0] is not parts:
+                self._window = parts, ShiftWindow(len(offset), had_shift)
+            window = self._window[1]
+            window.add_offset(offset)
+            if window.has_shift == had_shift:
+                return
+            self._shifted_digest = parts.file.digest if window.has_shift else None
+            logger.warning("a shift of the recent parts has %s", "ended" if had_shift else "begun")
+            try:
+                write_state_file(self._path, self._shifted_digest or "")
+            except OSError as error:  # A full disk must not change the verdict.
+                logger.error("cannot write %s: %s", self._path, error)
+        self._on_change()

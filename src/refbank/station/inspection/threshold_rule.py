@@ -1,0 +1,85 @@
+"""Which calibration parts are outliers, and which score of the others is the threshold. No I/O."""
+
+from __future__ import annotations
+
+import math
+from fractions import Fraction
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.errors import InvalidInputError
+
+# A score is an outlier if it exceeds the median by a factor times the distance from the median to
+# a quantile. The second pair still works if up to a quarter of the parts are outliers.
+# journal/station-outliers.md has the measurements.
+_EXCESS_FACTOR_BY_QUANTILE = {0.9: 2.25, 0.75: 8.0}
+
+
+class Calibration(msgspec.Struct, frozen=True, kw_only=True):
+    """On `version`, a normal part scores above `threshold` at about `expected_reject_rate`.
+
+    That does not hold while the threshold is capped, which `needs_recalibration` says.
+    """
+
+    threshold: float
+    version: int
+    false_reject_rate: float  # as requested
+    part_count: int  # outliers included
+    # Only the stored calibration of release 0.2.0 lacks these; both then equal `threshold`.
+    uncapped_threshold: float | None = None  # what the held-out parts give on `version`
+    lowest_threshold: float | None = None  # since the last call of `calibrate_threshold`
+    needs_recalibration: bool = False
+    outlier_indices: list[int] = []  # of the parts that were set aside
+    # If the outliers are normal parts; lower if they are not. None in the calibration of a release
+    # before 0.4.0, until it has been searched for outliers.
+    expected_reject_rate: float | None = None
+    exclude_outliers: bool = True
+
+
+def cap_calibration(
+    calibration: Calibration, previous: Calibration | None, max_increase: float
+) -> Calibration:
+    """Limit the threshold to `1 + max_increase` times its lowest value, `previous` included."""
+    uncapped = calibration.uncapped_threshold
+    uncapped = calibration.threshold if uncapped is None else uncapped
+    earlier = [item.lowest_threshold for item in (calibration, previous) if item is not None]
+    lowest = min([uncapped, *(value for value in earlier if value is not None)])
+    max_threshold = (1 + max_increase) * lowest
+    return msgspec.structs.replace(
+        calibration,
+        threshold=min(uncapped, max_threshold),
+        uncapped_threshold=uncapped,
+        lowest_threshold=lowest,
+        needs_recalibration=uncapped > max_threshold,
+    )
+
+
+def compute_threshold_rank(
+    part_count: int, false_reject_rate: float, outlier_count: int = 0
+) -> int:
+    """Return k such that the threshold is the k-th largest score of the parts that are no outliers.
+
+    A new normal part is exchangeable with the n held-out ones, so its score exceeds the k-th
+    largest of theirs with a probability of at most k / (n + 1), for any distribution.
+    """
+    if not 0 < false_reject_rate < 1:
+        raise InvalidInputError(f"false_reject_rate={false_reject_rate}; expected 0 < rate < 1")
+    rate = Fraction(str(false_reject_rate))
+    if rate * (part_count + 1) < 1:
+        raise InvalidInputError(
+            f"normal_parts has too few parts: {part_count}; false_reject_rate={false_reject_rate} "
+            f"needs at least {math.ceil(1 / rate) - 1}"
+        )
+    return max(1, math.floor(rate * (part_count - outlier_count + 1)))
+
+
+def find_high_scores(scores: NDArray[np.floating[Any]]) -> NDArray[np.bool_]:
+    """Return a mask of the parts that score far above the others: at most a quarter of them."""
+    median, max_score = np.median(scores), math.inf
+    for quantile, factor in _EXCESS_FACTOR_BY_QUANTILE.items():
+        if (excess := np.quantile(scores, quantile) - median) > 0:
+            max_score = min(max_score, median + factor * excess)
+    return scores > max_score

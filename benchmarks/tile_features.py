@@ -7,6 +7,7 @@ It needs torch, transformers and pillow. IMAGE_DIRECTORY is a clone of the GitHu
 "abin24/Magnetic-tile-defect-datasets." (Huang et al., "Saliency of magnetic tile surface defects").
 """
 
+import functools
 import re
 import sys
 from pathlib import Path
@@ -20,12 +21,20 @@ from transformers import ResNetModel
 IMAGENET_MEAN, IMAGENET_DEVIATION = np.float32([[0.485, 0.456, 0.406], [0.229, 0.224, 0.225]])
 
 
-@torch.inference_mode()
-def extract_patches(model, path):
-    """Return (784, 256): ResNet layers 2 and 3, smoothed and pooled to 128 channels each."""
-    image = Image.open(path).convert("RGB").resize((224, 224), Image.Resampling.BILINEAR)
+def load_image(path):
+    return Image.open(path).convert("RGB").resize((224, 224), Image.Resampling.BILINEAR)
+
+
+def normalize(image):
+    """Return a batch of one image, (1, 3, 224, 224)."""
     pixels = torch.from_numpy((np.float32(image) / 255 - IMAGENET_MEAN) / IMAGENET_DEVIATION)
-    layers = model(pixels.permute(2, 0, 1)[None], output_hidden_states=True).hidden_states[2:4]
+    return pixels.permute(2, 0, 1)[None]
+
+
+@torch.inference_mode()
+def extract_resnet_patches(model, image):
+    """Return (784, 256): ResNet layers 2 and 3, smoothed and pooled to 128 channels each."""
+    layers = model(normalize(image), output_hidden_states=True).hidden_states[2:4]
     maps = [interpolate(avg_pool2d(layer, 3, 1, 1), 28, mode="bilinear") for layer in layers]
     return np.hstack([adaptive_avg_pool1d(values[0].flatten(1).T, 128) for values in maps])
 
@@ -36,16 +45,25 @@ def parse_name(path):
     return int(numbers[-1]), int(numbers[0])
 
 
-if __name__ == "__main__":
-    image_directory, output_directory = map(Path, sys.argv[1:])
-    model = ResNetModel.from_pretrained("microsoft/resnet-50")
+def list_paths(image_directory):
     normal_paths = set(image_directory.glob("MT_Free/**/*.jpg"))
     defective_paths = set(image_directory.glob("MT_*/**/*.jpg")) - normal_paths
-    for kind, paths in ("normal", normal_paths), ("defective", defective_paths):
-        paths = sorted(paths, key=parse_name)
+    return {
+        "normal": sorted(normal_paths, key=parse_name),
+        "defective": sorted(defective_paths, key=parse_name),
+    }
+
+
+def write_features(image_directory, output_directory, extract_patches):
+    for kind, paths in list_paths(image_directory).items():
         frames, exposures = np.transpose([parse_name(path) for path in paths])
         # One tile's exposures have close frame numbers.
         tile_indices = np.cumsum(np.diff(frames, prepend=frames[0]) > 100)
         np.save(output_directory / f"tile_{kind}_sources.npy", [tile_indices, exposures])
-        features = [extract_patches(model, path) for path in paths]
+        features = [extract_patches(load_image(path)) for path in paths]
         np.save(output_directory / f"tile_{kind}.npy", features)
+
+
+if __name__ == "__main__":
+    model = ResNetModel.from_pretrained("microsoft/resnet-50")
+    write_features(*map(Path, sys.argv[1:]), functools.partial(extract_resnet_patches, model))

@@ -222,11 +222,12 @@ def test_a_retracted_defect_is_flagged_again_and_never_resent(line):
     with line.open_station() as station:
         station.calibrate_threshold(line.sample_parts(99))
         assert station.inspect_part(defective_part).outcome == "fail"
-        batch_id = station.add_approved_patches(defective_part)
+        station.confirm_batch(batch_id := station.add_approved_patches(defective_part))
         (receipt,) = line.sync_station(station)
         station.add_approved_patches(defect + 0.002)  # a second image, which is withheld
         assert line.sync_station(station) == []
-        assert station.inspect_part(np.tile(defect_patches, (4, 1))).outcome == "pass"
+        verdict = station.inspect_part(np.tile(defect_patches, (4, 1)))
+        assert verdict.score <= verdict.threshold
 
         line.retract_contribution(receipt)
         new_mode = line.sample_patches(1, offset=-3)

@@ -106,6 +106,15 @@ def test_openapi_file_is_valid_and_current(monkeypatch):
     assert expected == OPENAPI, "run scripts/generate_station_openapi.py"
 
 
+def test_an_unlike_part_is_shared_once_it_is_confirmed(calibrated_service, line, encode_npy):
+    call, path = calibrated_service.call, "/v1/batches/{batch_id}/confirm"
+    batch_id = call("/v1/approve", encode_npy(line.sample_patches(20, offset=1)))["batch_id"]
+    assert call("/v1/state")["unconfirmed_batch_ids"] == [batch_id]
+    call(path, batch_id=batch_id + 1, status=404)
+    call(path, batch_id=batch_id)
+    assert call("/v1/state")["unconfirmed_batch_ids"] == []
+
+
 def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_npy):
     call, part = calibrated_service.call, line.sample_patches(20)
     part[7, 2] = 5

@@ -182,7 +182,7 @@ def test_a_blocked_sync_and_recalibration_do_not_block_inspection(line, station,
 def test_no_part_passes_on_the_previous_versions_threshold(line, station, monkeypatch, restarts):
     parts = line.sample_parts(99)
     parts[0][5] = new_mode = line.sample_patches(1, offset=3)
-    previous_threshold = station.calibrate_threshold(parts).threshold
+    previous_threshold = station.calibrate_threshold(parts, exclude_outliers=False).threshold
     monkeypatch.setattr(Calibrator, "request_version", lambda *_: None)
     line.publish_vectors(new_mode)
     if restarts:

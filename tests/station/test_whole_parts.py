@@ -27,7 +27,7 @@ def create_blank_part(line):
     return center + 1e-3 * line.sample_patches(PATCH_COUNT)
 
 
-def create_shifted_part(line, offset=0.046):
+def create_shifted_part(line, offset=0.083):
     """Its mean is off by less than the limit for a single part."""
     part = line.sample_patches(PATCH_COUNT)
     part[:, :2] += 0.5 - part[:, :2].mean(axis=0) + [offset, 0]

@@ -100,13 +100,12 @@ class Calibrator:
             calibration = cap_calibration(calibration, None, max_increase)
             path = directory / file.name
             if path.exists() and blake3().update_mmap(path).hexdigest() == file.digest:
-                has_outlier_indices = calibration.expected_reject_rate is not None
                 self.parts = HeldOutParts(
                     directory,
                     file,
                     calibration.false_reject_rate,
                     calibration.exclude_outliers,
-                    calibration.outlier_indices if has_outlier_indices else None,
+                    calibration,
                 )
                 self.threshold = self._create_threshold(self.parts, calibration, sample_indices)
             else:
@@ -177,9 +176,7 @@ class Calibrator:
         with self._lock:
             try:
                 file = write_parts(self._directory, normal_parts, dimension, min_patch_count)
-                parts = HeldOutParts(
-                    self._directory, file, false_reject_rate, exclude_outliers, None
-                )
+                parts = HeldOutParts(self._directory, file, false_reject_rate, exclude_outliers)
                 calibration = self._calibrate_on(parts, bank, None)
                 if count := parts.count_parts_in_bank():
                     logger.warning(

@@ -28,6 +28,7 @@ from refbank.vectors import Vectors, convert_to_rows
 _FIRST_ROUND_PATCH_COUNT = 200
 _SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
 _SAMPLE_PATCHES_PER_PART = 4
+_MAX_STORED_EXCESS = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -78,12 +79,15 @@ class HeldOutParts:
         file: PartsFile,
         false_reject_rate: float,
         exclude_outliers: bool,
-        outlier_indices: list[int] | None,
+        stored: Calibration | None = None,
     ) -> None:
-        """With `outlier_indices=None`, the next calibration finds them. They then stay the same."""
+        """Unless `stored` lists the outliers, the next calibration finds them for good."""
         compute_threshold_rank(len(file.patch_counts), false_reject_rate)  # refuses too few parts
         self.file, self._false_reject_rate = file, false_reject_rate
-        self._exclude_outliers, self._outlier_indices = exclude_outliers, outlier_indices
+        self._exclude_outliers, self._is_stored = exclude_outliers, stored is not None
+        self._outlier_indices: list[int] | None = None
+        if stored is not None and stored.expected_reject_rate is not None:
+            self._outlier_indices = stored.outlier_indices
         shape = (sum(file.patch_counts), file.dimension)
         self._patches = np.memmap(directory / file.name, np.float32, "r", shape=shape)
         self._starts = np.cumsum([0, *file.patch_counts[:-1]])
@@ -151,6 +155,12 @@ class HeldOutParts:
         is_outlier, scores = self._is_unlike.copy(), np.maximum.reduceat(self._bounds, self._starts)
         is_outlier[~self._is_unlike] = find_high_scores(scores[~self._is_unlike])
         indices: list[int] = np.flatnonzero(is_outlier).tolist()
+        if self._is_stored:  # An upgrade keeps a threshold that its outliers hardly raise.
+            count, rate = len(scores), self._false_reject_rate
+            stored = np.sort(scores)[-compute_threshold_rank(count, rate)]
+            new = np.sort(scores[~is_outlier])[-compute_threshold_rank(count, rate, len(indices))]
+            if stored <= (1 + _MAX_STORED_EXCESS) * new:
+                return []
         return indices
 
     def compute_calibration(self, bank: PartTypeClient, stopping: threading.Event) -> Calibration:

@@ -18,7 +18,7 @@ from aiohttp import web
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.server.api.requests import check_body_size
 from refbank.station.audit.records import VerdictRecord
-from refbank.station.inspection.calibration import Calibration
+from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.results import StationState, Verdict
 from refbank.station.service import messages
 from refbank.station.service.bodies import (
@@ -91,6 +91,11 @@ class StationApi:
             await asyncio.to_thread(add_patches, patches, **_get_options(query))
         )
 
+    async def confirm_batch(self, _: web.Request, query: messages.BatchQuery) -> messages.Done:
+        """Share an approval batch that the state lists in unconfirmed_batch_ids."""
+        await asyncio.to_thread(self.station.confirm_batch, query.batch_id)
+        return messages.Done()
+
     async def calibrate_threshold(
         self, request: web.Request, query: messages.CalibrationQuery
     ) -> Calibration:
@@ -139,6 +144,7 @@ OPERATIONS = (
     Operation("POST", "/v1/inspect", StationApi.inspect_part, "patches"),
     Operation("GET", "/v1/verdicts", StationApi.list_verdicts),
     Operation("POST", "/v1/approve", StationApi.add_approved_patches, "patches"),
+    Operation("POST", "/v1/batches/{batch_id}/confirm", StationApi.confirm_batch),
     Operation("POST", "/v1/calibrate", StationApi.calibrate_threshold, "parts"),
     Operation("POST", "/v1/sync", StationApi.sync_contributions),
     Operation("GET", "/v1/ready", StationApi.wait_until_ready),

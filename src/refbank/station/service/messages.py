@@ -41,7 +41,12 @@ class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
 
 class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):
     false_reject_rate: float = 0.01
+    exclude_outliers: bool = True
     timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
+
+
+class BatchQuery(Query, frozen=True, kw_only=True):
+    batch_id: int
 
 
 class AuditQuery(Query, frozen=True, kw_only=True):

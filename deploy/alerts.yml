@@ -132,6 +132,18 @@ groups:
         annotations:
           summary: "{{ $labels.subject }} still scores on retracted rows, so it may pass defects"
 
+      - alert: RefbankKnownDefectPasses
+        expr: max by (subject) (refbank_problem{kind="known_defect_passes"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }} passes no part, because a known defect would pass too"
+
+      - alert: RefbankContributionCoversDefect
+        expr: max by (subject) (refbank_problem{kind="contribution_covers_defect"})
+        labels: {severity: critical}
+        annotations:
+          summary: "The contribution {{ $labels.subject }} makes a known defect pass; retract it"
+
       - alert: RefbankStationThresholdOutlying
         expr: max by (subject) (refbank_problem{kind="station_threshold_outlying"})
         for: 5m
@@ -153,6 +165,7 @@ groups:
         expr: >-
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
+          kind!~"known_defect_passes|contribution_covers_defect",
           kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
           kind!~"station_threshold_outlying|publication_late"})
         for: 5m

@@ -123,6 +123,8 @@ tests:
       - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s1"}', values: 1x10}
       - {series: 'refbank_problem{kind="station_lags_retraction", subject="door/s2"}', values: _x9 1x1}
       - {series: 'refbank_problem{kind="station_threshold_outlying", subject="door/s3"}', values: 1x10}
+      - {series: 'refbank_problem{kind="known_defect_passes", subject="door/s4"}', values: 1x10}
+      - {series: 'refbank_problem{kind="contribution_covers_defect", subject="door/0a"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
         eval_time: 10m
@@ -130,6 +132,8 @@ tests:
           - {labels: '{alertname="RefbankEtcdLinkBroken", subject="a->b"}', value: 1}
           - {labels: '{alertname="RefbankStationLagsRetraction", subject="door/s1"}', value: 1}
           - {labels: '{alertname="RefbankStationThresholdOutlying", subject="door/s3"}', value: 1}
+          - {labels: '{alertname="RefbankKnownDefectPasses", subject="door/s4"}', value: 1}
+          - {labels: '{alertname="RefbankContributionCoversDefect", subject="door/0a"}', value: 1}
           - {labels: '{alertname="RefbankProblem", subject="b"}', value: 1}
 
   - name: only a lasting share of uninspected parts fires

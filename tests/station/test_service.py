@@ -115,6 +115,19 @@ def test_an_unlike_part_is_shared_once_it_is_confirmed(calibrated_service, line,
     assert call("/v1/state")["unconfirmed_batch_ids"] == []
 
 
+def test_known_defects_are_added_overridden_and_removed(calibrated_service, line, encode_npy):
+    call, path = calibrated_service.call, "/v1/known-defects/{defect_id}"
+    call(path, encode_npy(line.export_bank()[:20]), defect_id="none", status=400)
+    call(path, encode_npy(defect := line.sample_patches(20, offset=1)), defect_id="dent")
+    line.publish_vectors(defect)
+    line.wait_until(lambda: call("/v1/inspect", encode_npy(defect))["outcome"] != "fail")
+    assert call("/v1/state")["blocking_defect_ids"] == ["dent"]
+    call(path + "/override", defect_id="dent")
+    assert call("/v1/state")["blocking_defect_ids"] == []
+    call(path, method="delete", defect_id="dent")
+    call(path, method="delete", defect_id="dent", status=404)
+
+
 def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_npy):
     call, part = calibrated_service.call, line.sample_patches(20)
     part[7, 2] = 5

@@ -17,7 +17,16 @@ MAX_REPORTED_ID_COUNT = 20
 UNKNOWN_RESIDUAL_RADIUS = 1e30
 
 _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+_Name = Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,64}$")]
 _Share = Annotated[float, Meta(ge=0, le=1)]
+
+
+class ReportedDefect(msgspec.Struct, frozen=True):
+    """A known defect that would pass at the station, or that it cannot read."""
+
+    defect_id: _Name
+    contribution_ids: Annotated[tuple[_Name, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)]
+    is_overridden: bool
 
 
 class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -40,6 +49,9 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     unconfirmed_batch_count: Annotated[int, Meta(ge=0)] = 0
     # The oldest of them.
     unconfirmed_batch_ids: Annotated[tuple[int, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)] = ()
+    passing_defects: Annotated[
+        tuple[ReportedDefect, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)
+    ] = ()
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -100,6 +100,41 @@ def lags_retraction(report: StationReport, retracted_version: int) -> bool:
     return has_replica and 0 < (report.loaded_version or 0) < retracted_version
 
 
+def _find_defect_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
+    """An alert has only a problem's kind and subject, so each contribution is a subject too."""
+    station_id, defects = received.station_id, received.report.passing_defects
+    if overridden_ids := [defect.defect_id for defect in defects if defect.is_overridden]:
+        yield Problem(
+            kind="known_defect_overridden",
+            subject=f"{part_type}/{station_id}",
+            message=f"Station {station_id} passes parts of {part_type} by an override, although "
+            f"these known defects would pass too: {', '.join(overridden_ids)}. Retract the "
+            "contributions in its state, or call remove_known_defect.",
+        )
+    if blocking := [defect for defect in defects if not defect.is_overridden]:
+        contribution_ids = {i: None for defect in blocking for i in defect.contribution_ids}
+        yield Problem(
+            kind="known_defect_passes",
+            subject=f"{part_type}/{station_id}",
+            message=f"Station {station_id} passes no part of {part_type}, because these known "
+            f"defects would pass: {', '.join(defect.defect_id for defect in blocking)}. "
+            + (
+                f"Retract the contributions {', '.join(contribution_ids)}"
+                if contribution_ids
+                else "Check its calibration, and known_defects in its state"
+            )
+            + ", or call override_known_defect.",
+        )
+    for defect in blocking:
+        for contribution_id in defect.contribution_ids:
+            yield Problem(
+                kind="contribution_covers_defect",
+                subject=f"{part_type}/{contribution_id}",
+                message=f"Contribution {contribution_id} makes the known defect {defect.defect_id} "
+                f"of station {station_id} pass. Review it, then retract it.",
+            )
+
+
 def find_station_problems(
     part_type: str, received: ReceivedReport, retracted_version: int, now: float
 ) -> Iterator[Problem]:
@@ -130,6 +165,7 @@ def find_station_problems(
             "it may reject normal parts. Review the recent contributions and retractions, then "
             "call calibrate_threshold with current normal parts.",
         )
+    yield from _find_defect_problems(part_type, received)
     if received.report.has_shift:
         yield Problem(
             kind="station_shift",

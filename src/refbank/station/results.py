@@ -44,6 +44,21 @@ class HeldUpload:
 
 
 @dataclass(frozen=True, kw_only=True)
+class KnownDefectState:
+    """A registered defect, on the newest version that the station has checked."""
+
+    defect_id: str
+    version: int | None  # None before the first check since the station was opened
+    would_pass: bool
+    contribution_ids: list[str]  # whose rows cover its worst patches; none if the threshold rose
+    is_overridden: bool
+    is_corrupt: bool  # Its file is, so it cannot be checked.
+
+    def blocks_passes(self) -> bool:
+        return self.is_corrupt or (self.would_pass and not self.is_overridden)
+
+
+@dataclass(frozen=True, kw_only=True)
 class StationState:
     """What a station holds locally."""
 
@@ -63,6 +78,8 @@ class StationState:
     floor_version: int | None
     calibration: Calibration | None
     needs_recalibration: bool
+    known_defects: list[KnownDefectState]
+    blocking_defect_ids: list[str]  # While there is one, no part passes.
     has_shift: bool  # the recent parts differ from the calibration parts in one direction
     recent_part_count: int  # the newest verdicts since the station was opened; at most 1,000
     reject_rate: float | None  # among those that were inspected

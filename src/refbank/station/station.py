@@ -33,6 +33,7 @@ from refbank.protocol.stations import (
     MAX_REASON_LENGTH,
     MAX_REPORTED_ID_COUNT,
     ReceivedReport,
+    ReportedDefect,
     StationReport,
 )
 from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
@@ -48,6 +49,7 @@ from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
+from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
@@ -63,6 +65,7 @@ from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
 from refbank.station.state_directory import open_state_directory
 from refbank.system.cores import count_available_cores
+from refbank.vectors import convert_to_rows
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
 DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
@@ -203,6 +206,7 @@ class Station:
             self._approvals = Approvals(
                 self._database, self._reference_set, min_patch_count, self._reports.request_report
             )
+            self._known_defects = KnownDefects(directory, self._reports.request_report)
             self._reports.start()
             stack.callback(self._reports.close)
             self._inspector = Inspector(
@@ -213,6 +217,7 @@ class Station:
                 opening_check=self._opening_check,
                 heads=self._heads,
                 calibrator=self._calibrator,
+                known_defects=self._known_defects,
                 min_patch_count=min_patch_count,
                 request_report=self._reports.request_report,
                 max_seconds_since_confirmation=max_seconds_since_confirmation,
@@ -438,6 +443,29 @@ class Station:
         self._audit.add_record(create_record(verdict, valid_part_id, self._clock(), cluster_id))
         return verdict
 
+    def add_known_defect(
+        self,
+        patches: ArrayLike,
+        *,
+        defect_id: str,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        """Register a defective part that fails now. While it would pass, no part passes."""
+        self._check_open()
+        validate_name(defect_id, "defect_id")
+        part = convert_to_part(patches, "patches")
+        verdict = self._inspector.inspect_part(part, None, False, timeout_seconds)
+        self._known_defects.add_defect(defect_id, convert_to_rows(part, name="patches"), verdict)
+
+    def override_known_defect(self, defect_id: str) -> None:
+        """Let parts pass although this defect would. The override ends once it fails again."""
+        self._check_open()
+        self._known_defects.set_override(defect_id, True)
+
+    def remove_known_defect(self, defect_id: str) -> None:
+        self._check_open()
+        self._known_defects.remove_defect(defect_id)
+
     def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:
         """Return the stored verdicts of `part_id`, or of all parts, newest first."""
         self._check_open()
@@ -453,6 +481,15 @@ class Station:
             self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
         choice = self._paths.select_paths()
         threshold, rates = self._calibrator.threshold, self._outcomes.compute_rates()
+        if not self._is_closed:
+            bank = self._get_bank(_REPORT_TIMEOUT_SECONDS)
+            self._known_defects.check_newest_version(bank, threshold)
+        defects = [
+            ReportedDefect(state.defect_id, tuple(state.contribution_ids), state.is_overridden)
+            for state in self._known_defects.list_states()
+            if state.would_pass or state.is_corrupt
+        ]
+        defects.sort(key=lambda defect: defect.is_overridden)
         stall = self._paths.get_status().describe_stall(time.monotonic())
         unconfirmed_ids = list(self._reference_set.list_unconfirmed_batches())
         report = StationReport(
@@ -472,6 +509,7 @@ class Station:
             has_shift=self._monitor.has_shift,
             unconfirmed_batch_count=len(unconfirmed_ids),
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
+            passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
         )
         return client.send_station_report(
             self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
@@ -490,7 +528,7 @@ class Station:
             threshold, cluster = self._calibrator.threshold, self._binding.identity
             choice, replica = self._paths.select_paths(), self._paths.get_status()
             unconfirmed = self._reference_set.list_unconfirmed_batches()
-            rates = self._outcomes.compute_rates()
+            rates, defects = self._outcomes.compute_rates(), self._known_defects.list_states()
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
@@ -524,6 +562,8 @@ class Station:
                 floor_version=None if floor is None else floor[0],
                 calibration=None if threshold is None else threshold.calibration,
                 needs_recalibration=self._needs_recalibration(),
+                known_defects=defects,
+                blocking_defect_ids=[item.defect_id for item in defects if item.blocks_passes()],
                 has_shift=self._monitor.has_shift,
                 recent_part_count=rates.part_count,
                 reject_rate=rates.reject_rate,

@@ -22,6 +22,7 @@ from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.calibration import Calibrator, Threshold
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.freshness import check_freshness
+from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.part_shapes import check_grid_width
 from refbank.station.inspection.scoring_paths import ScoringPaths
@@ -69,6 +70,7 @@ class Inspector:
     opening_check: OpeningCheck
     heads: HeadTracker
     calibrator: Calibrator
+    known_defects: KnownDefects
     min_patch_count: int | None
     request_report: Callable[[], None]
     max_seconds_since_confirmation: float | None = None
@@ -144,6 +146,9 @@ class Inspector:
             if verdict.outcome == "pass" and threshold.may_include_outliers:
                 self.calibrator.wait_for_outlier_search(options.timeout_seconds or 0.0)
                 return None
+            verdict = self.known_defects.check_verdict(
+                verdict, bank.limit_timeout(options), result.digest
+            )
         required_version = self.paths.get_status().required_version
         verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
         if self.floor.advance_version(result.version, result.digest):
@@ -198,7 +203,9 @@ class Inspector:
             with contextlib.suppress(UnavailableError):  # After a timeout, a verdict does this.
                 bank.score_patches(np.zeros((1, manifest.dimension), np.float32), manifest.version)
                 if (threshold := self.calibrator.threshold) is not None:
-                    threshold.compute_value(bank, manifest.version, "background")
+                    value = threshold.compute_value(bank, manifest.version, "background")
+                    version = manifest.version, manifest.digest
+                    self.known_defects.find_passing(bank, version, value, "background")
         self.heads.adopt_version(
             manifest.version, _REPLICA_ADOPTION_SECONDS, manifest.previous_digest
         )

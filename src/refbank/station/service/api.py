@@ -106,6 +106,28 @@ class StationApi:
             calibrate = self.station.calibrate_threshold
             return await asyncio.to_thread(calibrate, parts, **_get_options(query))
 
+    async def add_known_defect(
+        self, request: web.Request, query: messages.DefectPatchesQuery
+    ) -> messages.Done:
+        """Register a defective part that fails now. While it would pass, no part passes."""
+        patches = decode_body(await _read_body(request), query, "the body")
+        await asyncio.to_thread(self.station.add_known_defect, patches, **_get_options(query))
+        return messages.Done()
+
+    async def override_known_defect(
+        self, _: web.Request, query: messages.DefectQuery
+    ) -> messages.Done:
+        """Let parts pass although this defect would, until it fails again."""
+        await asyncio.to_thread(self.station.override_known_defect, query.defect_id)
+        return messages.Done()
+
+    async def remove_known_defect(
+        self, _: web.Request, query: messages.DefectQuery
+    ) -> messages.Done:
+        """Delete a known defect."""
+        await asyncio.to_thread(self.station.remove_known_defect, query.defect_id)
+        return messages.Done()
+
     async def sync_contributions(
         self, _: web.Request | None, query: messages.TimeoutQuery
     ) -> messages.SyncResult:
@@ -146,6 +168,9 @@ OPERATIONS = (
     Operation("POST", "/v1/approve", StationApi.add_approved_patches, "patches"),
     Operation("POST", "/v1/batches/{batch_id}/confirm", StationApi.confirm_batch),
     Operation("POST", "/v1/calibrate", StationApi.calibrate_threshold, "parts"),
+    Operation("PUT", "/v1/known-defects/{defect_id}", StationApi.add_known_defect, "patches"),
+    Operation("DELETE", "/v1/known-defects/{defect_id}", StationApi.remove_known_defect),
+    Operation("POST", "/v1/known-defects/{defect_id}/override", StationApi.override_known_defect),
     Operation("POST", "/v1/sync", StationApi.sync_contributions),
     Operation("GET", "/v1/ready", StationApi.wait_until_ready),
     Operation("GET", "/v1/state", StationApi.get_state),

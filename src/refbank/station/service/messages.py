@@ -49,6 +49,15 @@ class BatchQuery(Query, frozen=True, kw_only=True):
     batch_id: int
 
 
+class DefectQuery(Query, frozen=True, kw_only=True):
+    defect_id: str
+
+
+class DefectPatchesQuery(ArrayQuery, frozen=True, kw_only=True):
+    defect_id: str
+    timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
+
+
 class AuditQuery(Query, frozen=True, kw_only=True):
     part_id: str | None = None
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 100

@@ -1,0 +1,151 @@
+"""No part passes on a version or a threshold on which a registered defect would."""
+
+import pytest
+
+from refbank import errors
+from refbank.station.inspection.known_defects import KnownDefects
+from refbank.station.part_type_client import PartTypeClient
+
+
+class Scene:
+    def __init__(self, line):
+        line.create_part_type(capacity=2000)
+        line.publish_vectors(line.sample_patches(300))
+        self.line, self.normal = line, line.export_bank()[:20]
+        self.defect = self.create_defect(0.5)
+
+    def create_defect(self, distance, patch_count=1):
+        defect = self.line.sample_patches(20)
+        defect[:patch_count, 2] = distance
+        return defect
+
+    def open_station(self):
+        station = self.line.open_station()
+        station.wait_until_ready()
+        return station
+
+    def submit_vectors(self, station, vectors):
+        line = self.line
+        receipt = line.client.submit_contribution(
+            line.part_type, vectors, station_id="x", sequence=len(vectors), skip_review=True
+        )
+        self.wait_for_version(station, line.client.wait_until_published(receipt))
+        return receipt
+
+    def wait_for_version(self, station, version):
+        """The defect is inspected meanwhile, and must never pass."""
+
+        def has_version():
+            verdict = station.inspect_part(self.defect)
+            assert verdict.outcome != "pass"
+            return verdict.version == version
+
+        self.line.wait_until(has_version)
+
+
+@pytest.fixture
+def scene(line_on_each_path):
+    return Scene(line_on_each_path)
+
+
+@pytest.fixture
+def station(scene, line):
+    with scene.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(99))
+        station.add_known_defect(scene.defect, defect_id="scratch-17")
+        yield station
+
+
+def test_nothing_passes_until_the_named_contribution_is_retracted(scene, line, station):
+    scene.submit_vectors(station, line.sample_patches(50))
+    assert station.inspect_part(scene.normal).outcome == "pass"
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.close()
+    with scene.open_station() as reopened:
+        for options in ({}, {"above_threshold_only": True}):
+            verdict = reopened.inspect_part(scene.normal, **options)
+            assert (verdict.outcome, verdict.version) == ("not_inspected", 3)
+        assert "scratch-17" in verdict.reason
+        assert reopened.inspect_part(scene.create_defect(-1)).outcome == "fail"
+
+        def list_subjects():
+            problems = line.client.get_status().problems
+            return {
+                p.kind: p.subject for p in problems if p.subject.startswith(line.part_type + "/")
+            }
+
+        expected = {
+            "known_defect_passes": f"{line.part_type}/s1",
+            "contribution_covers_defect": f"{line.part_type}/{receipt.contribution_id}",
+        }
+        line.wait_until(lambda: list_subjects() == expected)
+        state = reopened.get_state()
+        assert state.blocking_defect_ids == ["scratch-17"]
+        assert state.known_defects[0].contribution_ids == [receipt.contribution_id]
+
+        scene.wait_for_version(reopened, line.retract_contribution(receipt))
+        assert reopened.inspect_part(scene.normal).outcome == "pass"
+        line.wait_until(lambda: list_subjects() == {})
+
+
+def test_an_override_is_durable_and_ends_once_the_defect_fails(scene, line, station):
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.close()
+    with scene.open_station() as reopened:
+        assert reopened.inspect_part(scene.normal).outcome == "pass"
+        line.wait_until(lambda: line.list_problem_kinds() == ["known_defect_overridden"])
+        line.retract_contribution(receipt)
+        reopened.sync_contributions()
+        line.wait_until(lambda: not reopened.get_state().known_defects[0].is_overridden)
+        scene.submit_vectors(reopened, scene.defect[:5])
+        assert reopened.inspect_part(scene.normal).outcome == "not_inspected"
+
+
+def test_a_looser_calibration_blocks_without_naming_a_contribution(scene, line, station):
+    station.calibrate_threshold([scene.create_defect(0.6) for _ in range(9)], 0.1)
+    line.wait_until(lambda: station.get_state().blocking_defect_ids)  # on an idle line
+    assert station.get_state().known_defects[0].contribution_ids == []
+    assert "the calibration" in station.inspect_part(scene.create_defect(0.2)).reason
+    station.remove_known_defect("scratch-17")
+    assert station.inspect_part(scene.create_defect(0.2)).outcome == "pass"
+
+
+def test_a_defect_fails_while_any_patch_does_and_is_scored_once(scene, station, monkeypatch):
+    defect = scene.create_defect(-1, patch_count=9)
+    defect[8, 2:4] = 0, 0.5  # not among its 8 farthest patches
+    station.add_known_defect(defect, defect_id="large")
+    scene.submit_vectors(station, defect[:8])
+    monkeypatch.setattr(KnownDefects, "check_newest_version", lambda *_: None)
+    assert station.inspect_part(scene.normal).outcome == "pass"
+    score_patches, versions = PartTypeClient.score_live_patches, []
+
+    def record_version(bank, patches, **options):
+        if options.get("priority") != "background":
+            versions.append(options.get("version"))
+        return score_patches(bank, patches, **options)
+
+    monkeypatch.setattr(PartTypeClient, "score_live_patches", record_version)
+    assert station.inspect_part(scene.normal).outcome == "pass"
+    assert versions == [None]
+
+
+def test_registration_is_checked_and_a_corrupt_defect_blocks(scene, line, station):
+    station.add_known_defect(scene.defect, defect_id="scratch-17")
+    for patches, defect_id, error_type, message in [
+        (scene.normal, "other", errors.InvalidInputError, "already passes"),
+        (scene.defect, "../x", errors.InvalidInputError, "defect_id"),
+        (scene.create_defect(1), "scratch-17", errors.ConflictError, "other patches"),
+    ]:
+        with pytest.raises(error_type, match=message):
+            station.add_known_defect(patches, defect_id=defect_id)
+    with line.open_station("s2") as other, pytest.raises(errors.InvalidInputError, match="calibr"):
+        other.wait_until_ready()
+        other.add_known_defect(scene.defect, defect_id="scratch-17")
+    station.close()
+    (path,) = (line.directory / "s1" / "known-defects").iterdir()
+    path.write_bytes(path.read_bytes()[:-1])
+    with scene.open_station() as reopened:
+        assert "corrupt" in reopened.inspect_part(scene.normal).reason
+        reopened.add_known_defect(scene.defect, defect_id="scratch-17")
+        assert reopened.inspect_part(scene.normal).outcome == "pass"

@@ -10,13 +10,28 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test test-conda test-alerts test-arm benchmark lint install etcd chromium clean
+.PHONY: demo test test-quick test-tutorial test-conda test-alerts test-arm benchmark lint install etcd chromium clean
 
 demo: install
 	$(BIN)/refbank demo
 
 test: lint etcd chromium
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
+
+# The tests that start no node, in the directories where those are fast.
+QUICK_TESTS := tests/test_*.py $(addprefix tests/,banks client coreset distribution history \
+  protocol server station)
+
+test-quick: .venv/installed-test
+	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --no-cluster $(QUICK_TESTS) $(PYTEST_ARGUMENTS)
+
+# docs/tutorial.md with its real backbone. torch takes about 5 GB, so it has its own environment.
+TUTORIAL_DIRECTORY ?= .tools/tutorial
+
+test-tutorial:
+	$(PYTHON) -m venv $(TUTORIAL_DIRECTORY)
+	$(TUTORIAL_DIRECTORY)/bin/pip install --quiet --disable-pip-version-check -e '.[tutorial,test]'
+	$(TUTORIAL_DIRECTORY)/bin/pytest -m pretrained tests/tutorial $(PYTEST_ARGUMENTS)
 
 SCORING := $(BIN)/python benchmarks/cluster_scoring.py --row-count 2777
 SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases

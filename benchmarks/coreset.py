@@ -1,4 +1,4 @@
-"""Merge quality and cost, in one process without storage. docs/guarantee.md shows the results.
+"""Merge quality and cost, in one process without storage. docs/benchmarks.md shows the results.
 
     python -m benchmarks.coreset --size reduced|full [--features FILE.npy] [--sections ...]
 

@@ -2,7 +2,7 @@
 
     python benchmarks/merging.py --size reduced|full [--features FILE.npy]
 
-docs/guarantee.md, docs/storage.md and docs/station.md show the results at full size.
+docs/benchmarks.md shows the results at full size.
 """
 
 import argparse

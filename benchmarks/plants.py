@@ -1,7 +1,7 @@
 """Plants whose stations score on their own replicas, while updates and a compaction arrive.
 
 Each command runs on its own machine, against a deployed cluster, and appends JSON lines to
---output. The clocks must agree. docs/fleet.md gives the order of the commands.
+--output. The clocks must agree. journal/runs-fleet.md gives the order of the commands.
 """
 
 import argparse

@@ -31,7 +31,7 @@ loads the widest cells until a loaded vector is farther than every other cell's 
 
 ## Results
 
-Single runs on 8 cores that other benchmarks shared. docs/storage.md has the runs at 256 dimensions.
+Single runs on 8 cores that other benchmarks shared. runs-merging.md has the runs at 256 dimensions.
 With 4 dimensions and a capacity of 50,000 (`benchmarks/storage.py growth --profile gaussian`), the
 median of three versions of 96,000 vectors:
 

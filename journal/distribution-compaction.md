@@ -19,7 +19,7 @@ wrong digest, a subscriber uses the fallback for an hour.
 
 ## At the relay only, or at the stations too
 
-Both ran at once, in plants of 18 stations ([method](../docs/fleet.md#plants-whose-stations-score)). The relay
+Both ran at once, in plants of 18 stations ([method](runs-fleet.md#plants-whose-stations-score)). The relay
 always rebuilt, in 12 to 22 s for a base of 1M rows on 4 threads. A station took 21 to 28 s on one.
 
 | `clustered` / `overlapping` | Stations download from the relay | Stations rebuild |

@@ -38,7 +38,7 @@ compaction. It now keeps the reserve that compaction keeps.
 ## The voters' load
 
 `python benchmarks/subscribers.py --replica-counts 0 720 --subscriber-counts 720 7200 --process-count 6`,
-one run on one machine of 8 cores. The figures are in [fleet.md](../docs/fleet.md#many-subscribers).
+one run on one machine of 8 cores. The figures are in [fleet.md](runs-fleet.md#many-subscribers).
 
 What still grows with the stations is the size of the report batches, about 0.6 kB a report, and of the
 status. The benchmark's subscribers share one token, so a voter verifies it once. With a token for each,

@@ -1,6 +1,6 @@
 # The fleet's bottleneck as it moved
 
-The current figures and the machines are in [the fleet's page](../docs/fleet.md). Separate machines
+The current figures and the machines are in [the fleet's page](runs-fleet.md). Separate machines
 were scarce, so each figure is from one run, and several changes often share a run.
 
 | Full fleet | p50 | p99 | Server cores | Freshness p99 |

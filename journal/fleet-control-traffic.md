@@ -22,7 +22,7 @@ cycle, so a stale value always expires. With at most 16 non-voting nodes it is t
 The other loads got one change each. Storage nodes without pending work share a budget of 20 polls a
 second, and an upload ends the wait on the node that receives it. A poll reads only the keys of the
 node's own group. Only voters reread the catalog. Load reports are limited to 10 a second. I measured
-these four only together with the tree; the figures are in [the fleet's page](../docs/fleet.md).
+these four only together with the tree; the figures are in [the fleet's page](runs-fleet.md).
 
 ## The last load that grew
 

@@ -21,7 +21,7 @@ A longer backoff alone still sends hundreds of megabytes a second with 500 waiti
 suspected to be waste. It was not: three copies of 12.2 GB of contributions, the other part type's
 5.6 GB, and 2.4 GB of bases for each retained version. Task outputs and checkpoints add under 1 GB.
 Dropping the bases of the two older retained versions would save a fifth at the peak, but a replica
-that is cut off falls back on them, so they stay. docs/storage.md has the complete runs; for the one
+that is cut off falls back on them, so they stay. runs-merging.md has the complete runs; for the one
 on one machine, I hard-linked the nodes' equal blobs.
 
 On separate machines, I added a second client with 48 parts/s and its own link, to separate the flood

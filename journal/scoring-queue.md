@@ -97,7 +97,7 @@ than at the peak, where it has one or two. A third slice now needs a search of 1
 
 ## Limits
 
-These explain the misses in [docs/performance.md](../docs/performance.md).
+These explain the misses in [runs-scoring.md](runs-scoring.md).
 
 - **`overlapping` misses 100 ms.** With 20 busy virtual cores, a part costs 48 to 51 ms of CPU time,
   against 28 to 34 ms for one thread on one index. Two shards, two slices and the shared host all add

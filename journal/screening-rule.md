@@ -96,7 +96,7 @@ trials would have passed without screening: two syncs are too few to hurt a larg
   sends pixel noise 1.25 to 1.56. A factor of 2 passed all of those, 1.5 some, and 1.35 none. For the
   ratio of the two halves of the axes, 0.8 passed matched noise on tiles in 4 of 24 trials, 0.7 held 1
   of 40 healthy syncs after one image, and 0.6 held 9. So it is 0.8 below 4,096 rows and 0.7 above.
-  [The manual](../docs/review.md#measured-errors) has the final figures, from new seeds. One of its 105
+  [The manual](runs-stations.md#screening) has the final figures, from new seeds. One of its 105
   trials misses the target: 80 rows of matched noise entered the 2,000-row tile bank, since the rule
   now finds only part of such rows there, and missed defects rose by 5.1 points.
 

@@ -65,7 +65,7 @@ monotonic, so the distance to the rows' bounding box is a lower bound without an
 
 ## Results
 
-docs/search.md has the table for 2M rows. Its far rows were at gain 1,000 for `clustered`, and a mix of
+runs-scoring.md has the table for 2M rows. Its far rows were at gain 1,000 for `clustered`, and a mix of
 0, 0.001, 10 and 1,000 for the others. Each far part was timed once, and the unprunable time is scaled
 from 100,000 rows. Builds with far rows took 1.2 to 1.9 times as long as the one build without them,
 on a machine whose speed varied as much. With 500,000 `clustered` rows, each of the gains 0, 1e-20,
@@ -86,7 +86,7 @@ Healthy banks of 500,000 rows, release 0.2.0 and the new code in alternation, wi
 
 - Noise at gain 1,000 costs 2.2 unprunable parts on the tiles, whose rows it scans twice: once for
   the coordinates and once for the residual codes. At 200,000 `overlapping` rows, so does gain 10.
-- Near ties still cost a float64 distance each; docs/search.md lists the cases. A patch that is exactly
+- Near ties still cost a float64 distance each; docs/internals/search.md lists the cases. A patch that is exactly
   orthogonal to a cell 19 times as wide as it is thick had 35% of 6,000 rows verified. A float32
   matrix product as a further stage would cap such cases near 5 times an unprunable part.
 - Noise with the norm and spread of the normal rows is ordinary data. 16,384 such rows among 200,000

@@ -72,7 +72,7 @@ in the same run, and their memory from 1.30x to 1.31x. Merging 1M vectors took 8
 112 s on `overlapping`, and 56 s instead of 52 s on `clustered` (one run each, side by side).
 
 The load moves the speedups, since the search waits for memory and the flat scan does not. The
-table in docs/search.md was measured while a flat scan took 7.0-7.7 s. The same banks, two small
+table in runs-scoring.md was measured while a flat scan took 7.0-7.7 s. The same banks, two small
 changes earlier and with flat scans of 5.7-6.1 s, gave (raw / merged): `clustered` 1,106x / 1,264x,
 `overlapping` 187x / 164x, `isotropic` 125x / 114x and tile 34x / 30x. A merged `overlapping` bank of
 another seed gave 194x at c5ceeef. Fresh seeds on the final code gave 933x on raw `clustered` (5.8 ms,

@@ -355,7 +355,7 @@ class DocumentBuilder:
             }
         responses = {"200": success}
         if operation.response is None:
-            responses = {"101": {"description": "Frames follow; see docs/http-api.md."}}
+            responses = {"101": {"description": "Frames follow; see docs/internals/frames.md."}}
         result = {
             "operationId": name,
             "summary": operation.summary,

@@ -19,6 +19,20 @@ settings.register_profile("thorough", settings.get_profile("untimed"), max_examp
 settings.load_profile("untimed")
 
 
+def pytest_addoption(parser):
+    parser.addoption("--no-cluster", action="store_true", help="skip tests that start a cluster")
+
+
+def pytest_configure(config):
+    def skip_test(*_, **__):
+        pytest.skip("it starts a cluster")
+
+    if config.getoption("--no-cluster"):
+        patch = pytest.MonkeyPatch()
+        patch.setattr("refbank.testing.local_cluster.LocalCluster.__init__", skip_test)
+        config.add_cleanup(patch.undo)
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
     if not inspect.iscoroutinefunction(pyfuncitem.obj):

@@ -1,4 +1,4 @@
-"""The bound on the patches that stations withhold. docs/storage.md explains it."""
+"""The bound on the patches that stations withhold. docs/proofs/coverage.md explains it."""
 
 from __future__ import annotations
 

@@ -2,7 +2,7 @@
 
 With R the coverage radius and s the least distance between two bank rows, the bank is filled to
 capacity, and uncovered vectors then replace endpoints of the closest pairs until
-R <= (1 + epsilon) * s. docs/guarantee.md proves the resulting factor and termination.
+R <= (1 + epsilon) * s. docs/proofs/coverage.md proves the resulting factor and termination.
 """
 
 from __future__ import annotations

@@ -1,1 +1,1 @@
-"""Supervises this node's etcd member. See docs/recovery.md."""
+"""Supervises this node's etcd member. See docs/internals/membership.md."""

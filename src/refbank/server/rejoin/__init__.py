@@ -1,1 +1,1 @@
-"""Decides when a storage node's disk is current, so that it may vote. See docs/recovery.md."""
+"""Decides when a storage node's disk may vote. See docs/internals/membership.md."""

@@ -1,1 +1,1 @@
-"""Seeded fault injection on real node processes under load; see docs/promises.md."""
+"""Seeded fault injection on real node processes under load; see docs/internals/fault-tests.md."""

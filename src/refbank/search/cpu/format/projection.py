@@ -1,6 +1,6 @@
 """Projection and quantization with error bounds, shared by rows and queries.
 
-docs/search.md derives the margins.
+docs/proofs/search-bounds.md derives the margins.
 """
 
 from __future__ import annotations

@@ -1,8 +1,11 @@
-# The whole fleet on separate machines
+# Runs on separate machines
+
+These are the runs behind the manual of commit 0f6ea23, with their circumstances and missed targets.
+[The benchmarks page](../docs/benchmarks.md) has the current figures.
 
 Each figure is from one run, with one node on each virtual machine (AMD EPYC Zen 5, 4 GiB for each
 core, disks of 25 and 8 GB), etcd 3.4 and TLS, at commit fce3fd7 unless another is named.
-Latency counts from a part's scheduled arrival, and a refusal is a miss. [Sizing](sizing.md) applies
+Latency counts from a part's scheduled arrival, and a refusal is a miss. Sizing applies
 the results.
 
 The hosts were shared, so speed varied between machines and runs. The network is a software tunnel
@@ -12,7 +15,7 @@ the fleet's traffic alone has a p50 of 14 to 25 ms and a p99 of 28 to 66 ms, by 
 
 ## Running a scenario
 
-[Deploy](deployment.md) the nodes. On each of `N` load machines, with synchronized clocks:
+Deploy the nodes. On each of `N` load machines, with synchronized clocks:
 
 ```sh
 OPTIONS="--config client.toml --scenario benchmarks/scenarios/full-fleet.toml"
@@ -43,7 +46,7 @@ There were 20 load machines of 3 cores.
 | Other CPU on those machines, mostly the network | | 15.7 cores |
 | Upload to publication | p99 5 minutes | p50 53 s, p99 and maximum 169 s |
 
-![Throughput, latency, CPU and uploads over the 15 minutes](images/full-fleet.png)
+![Throughput, latency, CPU and uploads over the 15 minutes](../docs/images/full-fleet.png)
 
 - The cluster had seen 90 s of load before. When that load first arrived, the busiest part type
   needed 45 s to get enough replicas; meanwhile the p99 reached 478 ms and 6 parts were refused.
@@ -70,7 +73,7 @@ The same cluster and load for another 11 minutes, in two consecutive recordings.
 
 None of 963,907 parts was refused, none of 3,385 checked patches was wrong, and every upload was
 published within 95 s, although one group's disks were full at times. No scoring machine had less than
-2.6 GB of free memory in the first recording. The [spare](recovery.md#keep-a-spare) had a delay of 60 s
+2.6 GB of free memory in the first recording. The spare had a delay of 60 s
 instead of 10 minutes. The restarts reached every node except the one that had just joined.
 
 ## Doubling the scoring machines
@@ -112,11 +115,11 @@ and scored on the newest 14 s after reconnecting. In a run before 572cfaa, the c
 
 ## Plants whose stations score
 
-Six plants of 18 stations, each station on its own machine of 4 cores with a [replica](station-replicas.md)
-of a 2M-row bank, at 2 parts/s for 610 s. Each plant has one [relay](distribution.md) of 8 cores, behind
+Six plants of 18 stations, each station on its own machine of 4 cores with a replica
+of a 2M-row bank, at 2 parts/s for 610 s. Each plant has one relay of 8 cores, behind
 100 Mbit/s and 80 ms. An hour's uploads arrive every 100 s, five times, and cause compactions. One plant's
 stations reach no node for the whole run, and another's relay is killed after 390 s. Stations ran 344366c.
-In two plants they were changed to download new bases from the relay, as [a comparison](../journal/distribution-compaction.md).
+In two plants they were changed to download new bases from the relay, as [a comparison](distribution-compaction.md).
 
 ```sh
 B="python benchmarks/plants.py"; BANK="--config client.toml --profile overlapping --output $NAME.jsonl"

@@ -2,6 +2,7 @@
 
 from refbank.search.backend import SearchBackend
 from refbank.search.cpu.backend import CPU_BACKEND
+from refbank.search.cpu.format.row_source import Residency, RowSource
 from refbank.search.cpu.index import ExactIndex, compile_kernels, prepare_indexes, search_indexes
 from refbank.search.cpu.runtime.cancellation import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.distances import compute_distance, compute_distances
@@ -12,6 +13,8 @@ __all__ = [
     "Cancellation",
     "ExactIndex",
     "KernelCheckError",
+    "Residency",
+    "RowSource",
     "SearchBackend",
     "SearchCancelledError",
     "compile_kernels",

@@ -4,32 +4,56 @@ from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
-from refbank.search.cpu.format.layout import FORMAT_VERSION
-from refbank.search.cpu.format.partition import Indices
+from refbank.search.cpu.format.layout import CODES_FORMAT_VERSION, FORMAT_VERSION
+from refbank.search.cpu.format.packed_arrays import pack_arrays, unpack_arrays
+from refbank.search.cpu.format.residency import change_residency, count_bytes
+from refbank.search.cpu.format.row_source import Residency, RowSource, read_rows
 from refbank.search.cpu.format.scope import get_scopes
 from refbank.search.cpu.format.segment import Segment
-from refbank.search.cpu.format.stored_arrays import pack_arrays, unpack_arrays
-from refbank.search.cpu.format.subindex import SIZE_RATIO, Subindex, collect_rows, group_subindexes
-from refbank.search.cpu.indexing.strata import NormRange, compute_norms, split_strata
-from refbank.search.cpu.indexing.subsets import label_duplicates, split_subsets
+from refbank.search.cpu.format.stored_arrays import (
+    export_subindex,
+    import_base,
+    import_subindex,
+    split_numbered_arrays,
+)
+from refbank.search.cpu.format.subindex import (
+    Subindex,
+    collect_rows,
+    list_segments,
+)
 from refbank.search.cpu.query.query import Search, prepare_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.self_check import check_kernels
+from refbank.search.cpu.updates import Updater, build_subindexes
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
+
+# An index with a source adds, merges or retrains at most this much at once: the larger of a share
+# of its rows, and a size that is too small to matter.
+UPDATE_ROW_SHARE, MIN_UPDATE_BYTES = 1 / 16, 32 * 2**20
 
 
 class ExactIndex:
-    """An immutable set of rows with unique ids. Every method is thread-safe."""
+    """An immutable set of rows with unique ids. Every method is thread-safe.
 
-    def __init__(self, dimension: int, subindexes: Sequence[Subindex]) -> None:
-        self._subindexes = tuple(subindexes)
+    With a `RowSource`, it need not hold its float32 rows in memory. No result depends on that.
+    """
+
+    def __init__(
+        self,
+        dimension: int,
+        subindexes: Sequence[Subindex],
+        source: RowSource | None = None,
+        residency: Residency = "rows",
+    ) -> None:
+        self._subindexes, self._source = tuple(subindexes), source
+        self.residency = residency
         self.dimension = dimension
         self.row_count = sum(subindex.live_count for subindex in subindexes)
 
@@ -58,32 +82,108 @@ class ExactIndex:
             return cls(rows.shape[1], [])
         if query_sample is not None:
             query_sample = convert_to_rows(query_sample, rows.shape[1], name="query_sample")
-        subindexes = _build_subindexes(rows, ids, thread_count, expected_query_count, query_sample)
+        subindexes = build_subindexes(rows, ids, thread_count, expected_query_count, query_sample)
         if expected_query_count == np.inf:
-            prepare_homes(get_scopes(subindexes)[0])
+            prepare_homes(get_scopes(subindexes)[0], 1, Cancellation())
         return cls(rows.shape[1], subindexes)
 
     @classmethod
-    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> ExactIndex:
-        """Wrap the result of `get_arrays` without copying; the arrays must not change."""
+    def from_arrays(
+        cls,
+        arrays: Mapping[str, NDArray[Any]],
+        *,
+        source: RowSource | None = None,
+        dimension: int | None = None,
+    ) -> ExactIndex:
+        """Wrap the result of `get_arrays` without copying; the arrays must not change.
+
+        With `source` and `dimension`, the residency is "codes", and `arrays` need no "vectors".
+        """
         check_format_version(int(arrays["format"][0]), FORMAT_VERSION, "the index")
-        row_count, dimension = arrays["vectors"].shape
-        if row_count == 0:
-            return cls(dimension, [])
-        subindex, vectors, row_ids = unpack_arrays(arrays)
-        return cls(dimension, [subindex, *_build_subindexes(vectors, row_ids, 1)])
+        dimension = dimension or arrays["vectors"].shape[1]
+        residency: Residency = "rows" if source is None else "codes"
+        if source is not None:
+            arrays = {**arrays, "vectors": np.empty((0, dimension), np.float32)}
+        if "row_ids" not in arrays:
+            return cls(dimension, [], source, residency)
+        first, others = unpack_arrays(arrays)
+        subindexes, row_ids = [import_base(first, source)], np.asarray(arrays["row_ids"])[others]
+        if source is None:
+            subindexes += build_subindexes(np.asarray(arrays["vectors"])[others], row_ids, 1)
+        index = cls(dimension, subindexes, source, residency)
+        if source is not None and len(row_ids):
+            return index._add_rows(None, row_ids, 1, Cancellation())
+        return index
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
         """Return the index as read-only arrays. Rows added to the first subindex rebuild it."""
+        if self.residency != "rows":
+            raise InvalidInputError(f"residency is {self.residency!r}; get_arrays needs 'rows'")
         arrays: dict[str, NDArray[Any]] = {"format": np.array([FORMAT_VERSION], np.int64)}
         no_rows = np.empty((0, self.dimension), np.float32)
         if self.row_count == 0:
             return arrays | {"vectors": no_rows}
         no_ids, subindexes = np.empty(0, np.int64), list(self._subindexes)
         if len(subindexes[0].segments) > 1:
-            subindexes = _build_subindexes(*collect_rows(self._get_segments(), no_rows, no_ids), 1)
-        other_rows = collect_rows(_list_segments(subindexes[1:]), no_rows, no_ids)
+            rows = collect_rows(self._get_segments(), no_rows, no_ids, Cancellation())
+            subindexes = build_subindexes(*rows, 1)
+        other_rows = collect_rows(list_segments(subindexes[1:]), no_rows, no_ids, Cancellation())
         return arrays | pack_arrays(subindexes[0], *other_rows)
+
+    @classmethod
+    def from_codes(cls, arrays: Mapping[str, NDArray[Any]], source: RowSource) -> ExactIndex:
+        """Wrap the result of `get_codes` without copying it, and without reading a row."""
+        check_format_version(int(arrays["codes_format"][0]), CODES_FORMAT_VERSION, "the codes")
+        dimension, is_quantized = arrays["codes_format"][1:].tolist()
+        groups = split_numbered_arrays(arrays)
+        subindexes = [import_subindex(group, dimension, source) for group in groups]
+        return cls(dimension, subindexes, source, "quantized" if is_quantized else "codes")
+
+    def get_codes(self) -> dict[str, NDArray[Any]]:
+        """Return all but the float32 rows as read-only arrays, without copying them."""
+        header = CODES_FORMAT_VERSION, self.dimension, self.residency == "quantized"
+        arrays = {"codes_format": np.array(header, np.int64)}
+        for number, subindex in enumerate(self._subindexes):
+            arrays |= {f"{number}/{name}": a for name, a in export_subindex(subindex).items()}
+        return arrays
+
+    def attach_source(self, source: RowSource) -> ExactIndex:
+        """Return the index with `source`, which holds its rows and those that are added later."""
+        index = ExactIndex(self.dimension, self._subindexes, source, self.residency)
+        return index.change_residency(self.residency)
+
+    def change_residency(
+        self,
+        residency: Residency,
+        *,
+        thread_count: int = 1,
+        cancellation: Cancellation | None = None,
+    ) -> ExactIndex:
+        """Return the index with its "rows" in memory, a "quantized" copy, or only its "codes".
+
+        It reads the rows that this needs from the source, and keeps no reference to dropped ones.
+        """
+        if residency not in get_args(Residency):
+            raise InvalidInputError(
+                f"residency={residency!r}; expected one of {get_args(Residency)}"
+            )
+        if residency == self.residency and self._source is None:
+            return self
+        source, cancellation = self._require_source(), cancellation or Cancellation()
+        subindexes = [
+            change_residency(subindex, residency, source, thread_count, cancellation)
+            for subindex in self._subindexes
+        ]
+        return ExactIndex(self.dimension, subindexes, source, residency)
+
+    def count_bytes(self, residency: Residency | None = None) -> int:
+        """Return the memory that the index takes, or would take with `residency`."""
+        return sum(count_bytes(s, residency or self.residency) for s in self._subindexes)
+
+    def _require_source(self) -> RowSource:
+        if self._source is None:
+            raise InvalidInputError("the index has no row source; call attach_source first")
+        return self._source
 
     def get_row_ids(self) -> VectorIds:
         """Return the ids of all rows in ascending order."""
@@ -97,7 +197,7 @@ class ExactIndex:
         is_found = np.zeros(len(ids), np.bool_)
         for segment in self._get_segments():
             is_live, positions = segment.find_rows(ids)
-            vectors[is_live] = segment.vectors[positions]
+            vectors[is_live] = segment.read_vectors(positions, Cancellation())
             is_found |= is_live
         _require_found(ids, is_found, "row_ids")
         return vectors
@@ -112,43 +212,65 @@ class ExactIndex:
 
     def update(
         self,
-        added_vectors: ArrayLike,
+        added_vectors: ArrayLike | None,
         added_row_ids: ArrayLike,
         removed_row_ids: ArrayLike,
         *,
         thread_count: int = 1,
+        cancellation: Cancellation | None = None,
     ) -> ExactIndex:
         """Return an index without `removed_row_ids` and then with the added rows.
 
         It shares its arrays with this index. Added rows go into the cells of their stratum's
         first subindex, and rows that fit none of them form subindexes of their own. Small
         segments and subindexes are merged as they accumulate, so the amortized cost follows the
-        size of the change.
+        size of the change. A source must already hold the added rows, and `added_vectors=None`
+        reads them from it. With a source, a large change is applied in batches of bounded size.
         """
-        vectors = convert_to_rows(
-            added_vectors, self.dimension, name="added_vectors", allow_empty=True
-        )
-        ids = _convert_new_ids(added_row_ids, len(vectors), "added_row_ids")
+        if added_vectors is None:
+            vectors, added_count = None, np.size(added_row_ids)
+        else:
+            vectors = convert_to_rows(
+                added_vectors, self.dimension, name="added_vectors", allow_empty=True
+            )
+            added_count = len(vectors)
+        ids = _convert_new_ids(added_row_ids, added_count, "added_row_ids")
         check_kernels()
         subindexes = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
-        for segment in _list_segments(subindexes):
+        for segment in list_segments(subindexes):
             if len(present_ids := ids[segment.find_rows(ids)[0]]):
                 raise InvalidInputError(
                     f"added_row_ids contains {present_ids[0]}, which is already in the index"
                 )
 
-        norms, updated_subindexes = compute_norms(vectors), []
-        is_pending = np.ones(len(ids), np.bool_)
-        for stratum in group_subindexes(subindexes):
-            is_member = is_pending & stratum[0].norm_range.accept_norms(norms)
-            members = _select_rows(vectors, ids, np.flatnonzero(is_member))
-            updated_subindexes += _update_stratum(stratum, *members, thread_count)
-            is_pending &= ~is_member
-        updated_subindexes += _build_subindexes(vectors[is_pending], ids[is_pending], thread_count)
-        return ExactIndex(self.dimension, updated_subindexes)
+        index = ExactIndex(self.dimension, subindexes, self._source, self.residency)
+        return index._add_rows(vectors, ids, thread_count, cancellation or Cancellation())
+
+    def _add_rows(
+        self,
+        vectors: Vectors | None,
+        row_ids: VectorIds,
+        thread_count: int,
+        cancellation: Cancellation,
+    ) -> ExactIndex:
+        size = self.row_count + len(row_ids) + 1
+        if self._source is not None:
+            size = int(max(UPDATE_ROW_SHARE * size, MIN_UPDATE_BYTES / (4 * self.dimension)))
+        index, updater = self, Updater(thread_count, size, cancellation)
+        for start in range(0, max(len(row_ids), 1), size):
+            ids = row_ids[start : start + size]
+            if vectors is None:
+                rows = read_rows(self._require_source(), ids, self.dimension, cancellation)
+            else:
+                rows = vectors[start : start + size]
+            subindexes = updater.add_rows(index._subindexes, rows, ids)
+            index = ExactIndex(self.dimension, subindexes, self._source).change_residency(
+                self.residency, thread_count=thread_count, cancellation=cancellation
+            )
+        return index
 
     def _get_segments(self) -> list[Segment]:
-        return _list_segments(self._subindexes)
+        return list_segments(self._subindexes)
 
     def _remove_rows(self, row_ids: VectorIds) -> list[Subindex]:
         """Return the subindexes that still have rows after the removal."""
@@ -159,62 +281,10 @@ class ExactIndex:
                 is_live, positions = segment.find_rows(row_ids)
                 segments.append(segment.remove_rows(positions))
                 is_found |= is_live
-            subindexes.append(replace(subindex, segments=tuple(segments)))
+            added_segments = (segment for segment in segments[1:] if segment.live_count)
+            subindexes.append(replace(subindex, segments=(segments[0], *added_segments)))
         _require_found(row_ids, is_found, "removed_row_ids")
         return [subindex for subindex in subindexes if subindex.live_count]
-
-
-def _list_segments(subindexes: Sequence[Subindex]) -> list[Segment]:
-    return [segment for subindex in subindexes for segment in subindex.segments]
-
-
-def _build_subindexes(
-    vectors: Vectors,
-    row_ids: VectorIds,
-    thread_count: int,
-    query_count: float = np.inf,
-    query_sample: Vectors | None = None,
-) -> list[Subindex]:
-    """Return one subindex for each subset of each stratum of the rows, with the largest first."""
-    norms, subindexes = compute_norms(vectors), []
-    for rows in split_strata(norms):
-        check_kernels()
-        stratum, ids = _select_rows(vectors, row_ids, rows)
-        sample = None
-        if query_sample is not None:
-            is_similar = NormRange.measure(norms[rows]).accept_norms(compute_norms(query_sample))
-            sample = query_sample[is_similar] if is_similar.any() else None
-        for subset in split_subsets(stratum):
-            subset_rows = _select_rows(stratum, ids, subset)
-            subindexes.append(Subindex.build(*subset_rows, thread_count, query_count, sample))
-            sample = None  # Few of its patches resemble the smaller subsets.
-    return subindexes
-
-
-def _select_rows(vectors: Vectors, row_ids: VectorIds, rows: Indices) -> tuple[Vectors, VectorIds]:
-    """Return the ascending `rows` of both arrays, without a copy if those are all rows."""
-    return (vectors, row_ids) if len(rows) == len(row_ids) else (vectors[rows], row_ids[rows])
-
-
-def _update_stratum(
-    subindexes: list[Subindex], vectors: Vectors, row_ids: VectorIds, thread_count: int
-) -> list[Subindex]:
-    """Return `subindexes` with the added rows. It builds them again once most rows have changed."""
-    segments = _list_segments(subindexes)
-    row_count = len(row_ids) + sum(subindex.live_count for subindex in subindexes)
-    if 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids)):
-        return _build_subindexes(*collect_rows(segments, vectors, row_ids), thread_count)
-    spread = float(np.median(subindexes[0].partition.cells["typical_radius"]))
-    is_duplicate = label_duplicates(vectors, spread) > 0
-    ordinary_rows = _select_rows(vectors, row_ids, np.flatnonzero(~is_duplicate))
-    subindexes[0], unfit_vectors, unfit_ids = subindexes[0].add_rows(*ordinary_rows, thread_count)
-    vectors = np.concatenate([unfit_vectors, vectors[is_duplicate]])
-    row_ids = np.concatenate([unfit_ids, row_ids[is_duplicate]])
-    if len(row_ids):
-        while len(subindexes) > 1 and subindexes[-1].live_count < SIZE_RATIO * len(row_ids):
-            vectors, row_ids = collect_rows(subindexes.pop().segments, vectors, row_ids)
-        subindexes += _build_subindexes(vectors, row_ids, thread_count)
-    return subindexes
 
 
 def _convert_ids(row_ids: ArrayLike, name: str) -> VectorIds:
@@ -307,13 +377,19 @@ def search_indexes(
     return distances, row_ids
 
 
-def prepare_indexes(indexes: Sequence[ExactIndex], *, thread_count: int = 1) -> None:
+def prepare_indexes(
+    indexes: Sequence[ExactIndex],
+    *,
+    thread_count: int = 1,
+    cancellation: Cancellation | None = None,
+) -> None:
     """Compute now what early searches of `indexes`, in this order, would otherwise wait for."""
     if subindexes := [subindex for index in indexes for subindex in index._subindexes]:
         check_kernels()
+        cancellation = cancellation or Cancellation()
         for scope in get_scopes(subindexes):
-            prepare_homes(scope, thread_count)
-            _ = scope.samples
+            prepare_homes(scope, thread_count, cancellation)
+            scope.get_samples(cancellation)
 
 
 def compile_kernels() -> None:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import functools
 from collections.abc import Iterator
 from dataclasses import replace
+from typing import NamedTuple, get_args
 
 import llvmlite
 import numba
@@ -21,6 +22,8 @@ from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import PANEL_AXES
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
 from refbank.search.cpu.format.planes import Planes
+from refbank.search.cpu.format.residency import change_residency
+from refbank.search.cpu.format.row_source import Residency
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.separators import Separators
@@ -29,7 +32,7 @@ from refbank.search.cpu.query.query import Search, measure_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
 from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
-from refbank.vectors import Vectors
+from refbank.vectors import VectorIds, Vectors
 
 DIMENSION = 171  # needs all four stages, and ends inside a vector
 # The identity, one stage with residual codes, four stages with residual codes, and the full rank.
@@ -41,6 +44,13 @@ _TOLERANCE = 1e-12
 
 class KernelCheckError(RefbankError):
     """The kernels that were compiled for this CPU give wrong results."""
+
+
+class _ArraySource(NamedTuple):
+    rows: Vectors
+
+    def read_rows(self, row_ids: VectorIds, _: Cancellation) -> Vectors:
+        return self.rows[row_ids]
 
 
 @functools.cache
@@ -114,6 +124,11 @@ def _create_scopes(
     scope = Scope([Subindex(partition, (segment,), planes)])
     measure_homes(scope)
     yield "home cells and hyperplanes", scope
+
+    subindex, source = Subindex(partition, (segment,), None), _ArraySource(rows)
+    for residency in get_args(Residency)[1:]:
+        changed = change_residency(subindex, residency, source, 1, Cancellation())
+        yield f"residency={residency!r}", Scope([changed])
 
     sites, cells = partition.center_codes, np.arange(len(centers))
     normals = (centers.astype(np.float64) - center for center in centers)

@@ -10,7 +10,7 @@ from __future__ import annotations
 from typing import TypeVar
 
 import numpy as np
-from numba import float32, int16, int32, int64, uint8
+from numba import float32, int8, int16, int32, int64, uint8
 from numba.types import CPointer
 from numpy.typing import NDArray
 
@@ -18,6 +18,7 @@ from refbank.search.cpu.runtime.compiler import compile_inline
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, StructType, cast_pointer
 
 FORMAT_VERSION = 4
+CODES_FORMAT_VERSION = 1  # of an index that is stored without its rows
 
 LEAF_ROWS = 64
 LEAF_VECTOR_BYTES = 4 * LEAF_ROWS
@@ -92,6 +93,8 @@ LEAF = StructType(
 RESIDUAL = StructType(
     "Residual", squared_norm=float32, scale=float32, error=float32, residual_norm=float32
 )
+# A row is within `error` of its cell's center plus `scale` times its int8 copy.
+QUANTIZED_ROW = StructType("QuantizedRow", scale=float32, error=float32)
 SEGMENT = StructType(
     "Segment",
     chunks=CHUNK,
@@ -104,6 +107,10 @@ SEGMENT = StructType(
     nibbles=CPointer(uint8),
     vectors=CPointer(float32),
     row_ids=CPointer(int64),
+    first_position=int64,  # the number of rows in the search's earlier segments
+    has_quantized_rows=int64,
+    quantized_rows=QUANTIZED_ROW,  # one for each of `residuals`
+    quantized_codes=CPointer(int8),
 )
 PLANES = StructType(
     "Planes",

@@ -6,13 +6,14 @@ import threading
 import weakref
 from collections.abc import Sequence
 
-from refbank.forks import cached_property
 from refbank.search.cpu.format.homes import NO_HOMES
-from refbank.search.cpu.format.layout import SUBINDEX
-from refbank.search.cpu.format.subindex import Subindex, group_subindexes
+from refbank.search.cpu.format.layout import SEGMENT, SUBINDEX
+from refbank.search.cpu.format.scope_rows import ScopeRows
+from refbank.search.cpu.format.subindex import Subindex, group_subindexes, list_segments
 from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.query.samples import RowSample, draw_samples
 from refbank.search.cpu.query.ties import TiedRows
+from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.structs import Struct
 
 _scopes: dict[tuple[int, ...], tuple[list[Scope], list[weakref.ref[Subindex]]]] = {}
@@ -23,7 +24,12 @@ class Scope:
 
     def __init__(self, subindexes: Sequence[Subindex]) -> None:
         self.partitions = [subindex.partition for subindex in subindexes]
-        self.subindexes = Struct(SUBINDEX, [subindex.record for subindex in subindexes])
+        self.rows = ScopeRows(list_segments(subindexes))
+        starts, records = iter(self.rows.starts), []
+        for subindex in subindexes:
+            segments = [segment.get_fields(next(starts)) for segment in subindex.segments]
+            records.append(subindex.record | {"segments": Struct(SEGMENT, segments)})
+        self.subindexes = Struct(SUBINDEX, records)
         self.column_counts = [subindex.column_count for subindex in subindexes]
         self.cell_count = sum(len(partition.cells) for partition in self.partitions)
         self.row_count = sum(subindex.live_count for subindex in subindexes)
@@ -36,15 +42,18 @@ class Scope:
         self.home_lock = threading.Lock()  # held for good by the thread that measures the homes
         lows, medians, highs = zip(*(subindex.norm_range for subindex in subindexes), strict=True)
         self.norm_range = NormRange(min(lows), medians[0], max(highs))
-        self._segments = [segment for subindex in subindexes for segment in subindex.segments]
+        self._tied_rows: TiedRows | None = None
+        self._samples: list[RowSample] | None = None
 
-    @cached_property
-    def tied_rows(self) -> TiedRows:
-        return TiedRows(self._segments)
+    def get_tied_rows(self, cancellation: Cancellation) -> TiedRows:
+        if self._tied_rows is None:
+            self._tied_rows = TiedRows(self.rows.segments, cancellation)
+        return self._tied_rows
 
-    @cached_property
-    def samples(self) -> list[RowSample]:
-        return draw_samples(self._segments)
+    def get_samples(self, cancellation: Cancellation) -> list[RowSample]:
+        if self._samples is None:
+            self._samples = draw_samples(self.rows.segments, cancellation)
+        return self._samples
 
 
 def get_scopes(subindexes: Sequence[Subindex]) -> list[Scope]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -17,11 +18,13 @@ from refbank.search.cpu.format.layout import (
     GROUP_ROWS,
     LEAF,
     LEAF_ROWS,
+    QUANTIZED_ROW,
     RESIDUAL,
     SEGMENT,
     count_blocks,
 )
 from refbank.search.cpu.format.partition import Indices, Partition
+from refbank.search.cpu.format.row_source import RowSource, count_read_rows, read_block, read_rows
 from refbank.search.cpu.indexing.encoding import (
     ENCODE_TASK,
     allocate_encoding_buffers,
@@ -29,6 +32,7 @@ from refbank.search.cpu.indexing.encoding import (
 )
 from refbank.search.cpu.indexing.ordering import order_rows
 from refbank.search.cpu.indexing.strata import NormRange, compute_norms
+from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.structs import allocate_aligned, create_struct
 from refbank.search.cpu.runtime.threads import (
     MIN_THREAD_ROWS,
@@ -37,6 +41,10 @@ from refbank.search.cpu.runtime.threads import (
     run_in_ranges,
 )
 from refbank.vectors import VectorIds, Vectors
+
+# The arrays of `layout.SEGMENT` that every segment has.
+SEGMENT_ARRAY_NAMES = tuple(SEGMENT.fields)[: list(SEGMENT.fields).index("first_position")]
+_NO_QUANTIZED_ROWS, _NO_QUANTIZED_CODES = QUANTIZED_ROW.allocate(0), np.empty(0, np.int8)
 
 
 @dataclass(frozen=True)
@@ -57,6 +65,37 @@ class Segment:
     id_order: NDArray[np.int32]
     norm_range: NDArray[np.float64]  # a `NormRange` that includes the removed rows
     supports: NDArray[np.float32] | None = None  # if the partition has separators
+    source: RowSource | None = None  # If set, `vectors` is empty.
+    quantized_rows: NDArray[Any] | None = None
+    quantized_codes: NDArray[np.int8] | None = None
+
+    def read_vectors(self, positions: Indices, cancellation: Cancellation) -> Vectors:
+        """Return a copy of the live row at each position."""
+        if self.source is None:
+            return self.vectors[positions]
+        return read_rows(self.source, self.row_ids[positions], self.vectors.shape[1], cancellation)
+
+    def map_live_rows(
+        self,
+        function: Callable[[Indices, Vectors], None],
+        thread_count: int,
+        cancellation: Cancellation,
+    ) -> None:
+        """Call `function(positions, vectors)` for blocks of the live rows, in row id order."""
+        dimension = self.vectors.shape[1]
+        size = count_read_rows(dimension)
+
+        def process_block(start: int) -> None:
+            positions = self.id_order[start : start + size].astype(np.int64)
+            leaves, bits = self._locate_bits(positions)
+            positions = positions[self.live_masks[leaves] & bits != 0]
+            if len(positions) and self.source is None:
+                function(positions, self.vectors[positions])
+            elif len(positions) and self.source is not None:
+                row_ids = self.row_ids[positions]
+                function(positions, read_block(self.source, row_ids, dimension, cancellation))
+
+        map_in_threads(process_block, range(0, len(self.row_ids), size), thread_count)
 
     @cached_property
     def live_count(self) -> int:
@@ -94,9 +133,13 @@ class Segment:
         np.bitwise_and.at(live_masks, leaves, ~bits)
         return replace(self, live_masks=live_masks)
 
+    @cached_property
+    def _leaf_starts(self) -> Indices:
+        return np.array(self.leaves["row_start"], np.int64)
+
     def _locate_bits(self, positions: Indices) -> tuple[Indices, Indices]:
-        leaves = np.searchsorted(self.leaves["row_start"], positions, side="right") - 1
-        return leaves, np.int64(1) << (positions - self.leaves["row_start"][leaves])
+        leaves = np.searchsorted(self._leaf_starts, positions, side="right") - 1
+        return leaves, np.int64(1) << (positions - self._leaf_starts[leaves])
 
     def get_group_rows(self, cell: int) -> Indices:
         """Return the first position of each of the cell's groups, then the end of the last."""
@@ -106,9 +149,15 @@ class Segment:
         rows: Indices = leaf_rows[chunk["leaf_start"] + np.append(leaves, chunk["leaf_count"])]
         return rows
 
-    def get_fields(self) -> dict[str, NDArray[Any]]:
+    def get_fields(self, first_position: int = 0) -> dict[str, Any]:
         """Return the fields of `layout.SEGMENT`."""
-        return {name: getattr(self, name) for name in SEGMENT.fields}
+        has_copy = self.quantized_rows is not None
+        return {name: getattr(self, name) for name in SEGMENT_ARRAY_NAMES} | {
+            "first_position": first_position,
+            "has_quantized_rows": has_copy,
+            "quantized_rows": self.quantized_rows if has_copy else _NO_QUANTIZED_ROWS,
+            "quantized_codes": self.quantized_codes if has_copy else _NO_QUANTIZED_CODES,
+        }
 
 
 def _split_runs(run_starts: Indices, size: int) -> Indices:

@@ -2,43 +2,30 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, fields, replace
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from refbank.forks import cached_property
-from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import (
-    CELL,
-    CHUNK,
-    LEAF,
     LEAF_ROWS,
     PLANES,
-    RESIDUAL,
-    SEGMENT,
     SEPARATORS,
 )
 from refbank.search.cpu.format.partition import Partition
 from refbank.search.cpu.format.planes import Planes
 from refbank.search.cpu.format.segment import Segment, encode_segment
-from refbank.search.cpu.format.separators import Separators
-from refbank.search.cpu.indexing.strata import NormRange, compute_norms
+from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.indexing.training import train_partition
+from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.structs import Struct, allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
 # A segment or subindex is this many times smaller than its predecessor, or is merged with it.
 SIZE_RATIO = 4
 MAX_OUTLIER_ROWS = 4096
-_RECORD_DTYPES = {
-    "cells": CELL.record_dtype,
-    "chunks": CHUNK.record_dtype,
-    "leaves": LEAF.record_dtype,
-    "residuals": RESIDUAL.record_dtype,
-}
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,52 +57,6 @@ class Subindex:
             partition, (segment,), Planes.encode(segment, plane_cell, thread_count, query_sample)
         )
 
-    @classmethod
-    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> Subindex:
-        """Wrap the result of `get_arrays` without copying it."""
-
-        def load(owner_type: Any, prefix: str) -> Any:
-            values: dict[str, Any] = {}
-            for name in (field.name for field in fields(owner_type)):
-                if name.endswith("_codes"):
-                    values[name] = load(CenterCodes, prefix + name.removesuffix("codes"))
-                elif name == "dimension":
-                    values[name] = arrays["vectors"].shape[1]
-                elif name in ("separators", "supports") and "separator_robust_origin" not in arrays:
-                    values[name] = None
-                elif name == "norm_range" and name not in arrays:
-                    values[name] = np.array(NormRange.measure(compute_norms(arrays["vectors"])))
-                elif name == "separators":
-                    values[name] = load(Separators, "separator_")
-                else:
-                    array = np.asarray(arrays[prefix + name])
-                    values[name] = array.view(_RECORD_DTYPES.get(name, array.dtype))
-            return owner_type(**values)
-
-        # Release 0.1.0 wrote "plane_". It must not find "planes_", whose anchors can lack groups.
-        prefixes = [prefix for prefix in ("planes_", "plane_") if prefix + "table" in arrays]
-        planes = load(Planes, prefixes[0]) if prefixes else None
-        return cls(load(Partition, ""), (load(Segment, ""),), planes)
-
-    def get_arrays(self) -> dict[str, NDArray[Any]]:
-        """Return read-only arrays of plain dtypes for a subindex with one segment."""
-        (segment,) = self.segments
-        owners: list[tuple[str, Any]] = [("", segment), ("", self.partition)]
-        owners.append(("center_", self.partition.center_codes))
-        if self.planes:
-            owners += [("planes_", self.planes), ("planes_center_", self.planes.center_codes)]
-        if separators := self.partition.separators:
-            owners += [("separator_", separators), ("separator_center_", separators.center_codes)]
-            owners.append(("separator_robust_", separators.robust_codes))
-        arrays = {}
-        for prefix, owner in owners:
-            for name in (field.name for field in fields(owner)):
-                if isinstance(array := getattr(owner, name), np.ndarray):
-                    view = array.view(np.uint8 if name in _RECORD_DTYPES else array.dtype)
-                    view.flags.writeable = False
-                    arrays[prefix + name] = view
-        return arrays
-
     @property
     def plane_column_count(self) -> int:
         """The padded number of the centers among which a query chooses its hyperplanes."""
@@ -138,7 +79,7 @@ class Subindex:
 
     @cached_property
     def record(self) -> dict[str, Any]:
-        """The fields of `layout.SUBINDEX`."""
+        """The fields of `layout.SUBINDEX`, except for `segments`."""
         center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
         row_radii = np.max([segment.radii for segment in self.segments], axis=0)
@@ -151,7 +92,6 @@ class Subindex:
             "radii": radii,
             "row_radii": row_radii,
             "segment_count": len(self.segments),
-            "segments": Struct(SEGMENT, [segment.get_fields() for segment in self.segments]),
             "plane_cell": self.planes.cell[0] if self.planes else -1,
             "planes": self.planes.struct if self.planes else Struct(PLANES, []),
             "has_separators": separators is not None,
@@ -160,19 +100,27 @@ class Subindex:
         }
 
     def add_rows(
-        self, vectors: Vectors, row_ids: VectorIds, thread_count: int
+        self,
+        vectors: Vectors,
+        row_ids: VectorIds,
+        thread_count: int,
+        max_row_count: float,
+        cancellation: Cancellation,
     ) -> tuple[Subindex, Vectors, VectorIds]:
         """Return the subindex with the rows that fit its cells, and the rows that need other cells.
 
-        The new last segment absorbs smaller added segments, whose rows may be returned too.
+        The new last segment absorbs smaller added segments, whose rows may be returned too, up to
+        `max_row_count` rows in all.
         """
         labels, fits = self.partition.assign_rows(vectors, thread_count)
         segments = list(self.segments)
         while len(segments) > 1 and segments[-1].live_count < SIZE_RATIO * np.count_nonzero(fits):
+            if segments[-1].live_count + len(row_ids) > max_row_count:
+                break
             segment = segments.pop()
             labels = np.concatenate([segment.get_labels(segment.get_live_positions()), labels])
             fits = np.concatenate([np.ones(segment.live_count, np.bool_), fits])
-            vectors, row_ids = collect_rows([segment], vectors, row_ids)
+            vectors, row_ids = collect_rows([segment], vectors, row_ids, cancellation)
         # The widest cell accepts nearly any row. If it more than doubles, they are new clusters.
         trained_count = segments[0].chunks["leaf_count"][0] * LEAF_ROWS
         if np.count_nonzero(labels == 0) > max(trained_count, MAX_OUTLIER_ROWS):
@@ -197,12 +145,18 @@ def group_subindexes(subindexes: Sequence[Subindex]) -> list[list[Subindex]]:
     return strata
 
 
+def list_segments(subindexes: Sequence[Subindex]) -> list[Segment]:
+    return [segment for subindex in subindexes for segment in subindex.segments]
+
+
 def collect_rows(
-    segments: Sequence[Segment], vectors: Vectors, row_ids: VectorIds
+    segments: Sequence[Segment], vectors: Vectors, row_ids: VectorIds, cancellation: Cancellation
 ) -> tuple[Vectors, VectorIds]:
     """Return the live rows of `segments` followed by the given rows."""
     live = [(segment, segment.get_live_positions()) for segment in segments]
     return (
-        np.concatenate([*(segment.vectors[positions] for segment, positions in live), vectors]),
+        np.concatenate(
+            [*(segment.read_vectors(rows, cancellation) for segment, rows in live), vectors]
+        ),
         np.concatenate([*(segment.row_ids[positions] for segment, positions in live), row_ids]),
     )

@@ -2,18 +2,18 @@
 
 from __future__ import annotations
 
+import numpy as np
 from numba import int64
 
 from refbank.search.cpu.format.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
+    LEAF_ROWS,
     PANEL_AXES,
     get_leaf_block,
 )
 from refbank.search.cpu.format.projection import INFINITY, ZERO
-from refbank.search.cpu.query.refinement import (
-    verify_candidates,
-)
+from refbank.search.cpu.query.refinement import refine_candidates, verify_candidates
 from refbank.search.cpu.query.scan import scan_visits, score_leaf
 from refbank.search.cpu.query.workspace import (
     VISIT_THRESHOLD,
@@ -35,7 +35,7 @@ from refbank.search.cpu.runtime.simd import (
     select_maximum,
     select_minimum,
 )
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
+from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 SEED_LEAF_COUNT = 3
 SEED_PREFETCH_BYTES = 2560
@@ -226,7 +226,7 @@ def seed_slots(
         slot, candidate = workspace.slots[slot_index], workspace.candidates[count]
         query = workspace.queries[slot.query]
         excluded_ids = query.excluded_row_id, query.smaller_excluded_row_id
-        candidate.slot, candidate.score = slot_index, INFINITY
+        candidate.slot, candidate.score, product_term = slot_index, INFINITY, ZERO
         for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
             if visitors[position] < 0:
                 break
@@ -247,7 +247,14 @@ def seed_slots(
                 ):
                     candidate.score, candidate.error = score, leaf.error
                     candidate.row = slot.seed_row = leaf.row_start + lane
+                    product_term = workspace.scan_sums[slot_index * LEAF_ROWS + lane]
+                    product_term -= cast_pointer(block, np.float32)[lane]
                     break
                 live_mask ^= 1 << lane
         count += candidate.score < INFINITY
-    verify_candidates(search, segment, cell, count)
+        if search.deferral.is_enabled and cell.has_residuals:  # as `append_candidates` does
+            candidate.score = product_term
+    if search.deferral.is_enabled:  # A seed's distance is then estimated from all of its codes.
+        refine_candidates(search, partition, segment, cell_index, count)
+    else:
+        verify_candidates(search, segment, cell, count)

@@ -18,9 +18,7 @@ from refbank.search.cpu.format.projection import (
     TILE_ROWS,
 )
 from refbank.search.cpu.query.cells import prefetch_cell, prepare_slots, scan_groups
-from refbank.search.cpu.query.refinement import (
-    update_bound,
-)
+from refbank.search.cpu.query.reach import update_bound
 from refbank.search.cpu.query.rounds import (
     CONTAINING_ROUND,
     HOME_ROUND,

@@ -29,11 +29,8 @@ from refbank.search.cpu.query.boxes import (
     scan_chunk,
     seed_slots,
 )
-from refbank.search.cpu.query.refinement import (
-    encode_offset,
-    update_box_limit,
-    update_reach,
-)
+from refbank.search.cpu.query.reach import update_box_limit, update_reach
+from refbank.search.cpu.query.refinement import encode_offset
 from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND
 from refbank.search.cpu.query.stages import get_slot_codes
 from refbank.search.cpu.query.workspace import (

@@ -3,18 +3,20 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from functools import cached_property, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.homes import encode_homes
 from refbank.search.cpu.format.layout import SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices, sort_labels
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.indexing.strata import MIN_NORM, compute_norms
 from refbank.search.cpu.query.cascade import create_schedule, search_batch
+from refbank.search.cpu.query.deferral import NO_DEFERRAL, DeferredSearch
 from refbank.search.cpu.query.samples import SAMPLE_SIZES
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
 from refbank.search.cpu.query.workspace import (
@@ -92,7 +94,7 @@ class Search:
                 may_tie = is_due & (scope.norm_range.high <= MAX_TIED_NORM_RATIO * norms)
                 due = selection[is_due & ~may_tie]
                 if may_tie.any():
-                    untied = scope.tied_rows.settle_queries(
+                    untied = scope.get_tied_rows(self._cancellation).settle_queries(
                         self._patches, self.queries, selection[may_tie]
                     )
                     due = np.append(due, untied)
@@ -111,11 +113,9 @@ class Search:
             selection = None  # avoids a copy of the patches
         scope.query_count += len(self._patches if selection is None else selection)
         if scope.query_count > HOME_QUERIES_PER_CELL * scope.cell_count:
-            prepare_homes(scope, self._thread_count)
+            prepare_homes(scope, self._thread_count, self._cancellation)
         batches = self._split_batches(scope, selection)
-        run_batch = partial(
-            self._search_batch, scope, scope.homes, sufficient_distance, is_seed_only
-        )
+        run_batch = partial(self._search_batch, scope, sufficient_distance, is_seed_only)
         if len(batches) >= MIN_THREAD_BATCHES * self._thread_count:
             map_in_threads(partial(run_batch, 1), batches, self._thread_count)
         else:
@@ -126,16 +126,36 @@ class Search:
     def _search_batch(
         self,
         scope: Scope,
-        homes: Struct,
         sufficient_distance: float,
         is_seed_only: bool,
         thread_limit: int,
         batch: Indices | slice,
     ) -> None:
-        """Run the kernel for one batch on at most `thread_limit` threads."""
+        """Search one batch on at most `thread_limit` threads."""
         if self._cancellation.is_cancelled:
             return
-        queries = self.queries[batch]
+        patches, queries = self._patches[batch], self.queries[batch]
+        run_kernel = partial(self._run_kernel, sufficient_distance, is_seed_only, thread_limit)
+        if scope.rows.are_resident:
+            run_kernel(scope, patches, queries, NO_DEFERRAL)
+        else:
+            accepted_distance = np.inf if is_seed_only else sufficient_distance
+            DeferredSearch(
+                run_kernel, scope, accepted_distance, thread_limit, self._cancellation
+            ).search_batch(patches, queries)
+        if not isinstance(batch, slice):
+            self.queries[batch] = queries
+
+    def _run_kernel(
+        self,
+        sufficient_distance: float,
+        is_seed_only: bool,
+        thread_limit: int,
+        scope: Scope,
+        patches: Vectors,
+        queries: NDArray[Any],
+        deferral: Struct,
+    ) -> None:
         useful_count = len(queries) * (scope.row_count + QUERY_COST_ROWS) // MIN_THREAD_PAIRS
         thread_count = max(1, min(thread_limit, useful_count))
         workspaces = [acquire_workspace(scope.workspace_sizes) for _ in range(thread_count)]
@@ -147,14 +167,15 @@ class Search:
             thread_count=thread_count,
             subindex_count=len(scope.partitions),
             subindexes=scope.subindexes,
-            homes=homes,
+            homes=scope.homes,
             column_count=sum(scope.column_counts),
             dimension=self._patches.shape[1],
-            patches=self._patches[batch],
+            patches=patches,
             patch_count=len(queries),
             queries=queries,
             sufficient_distance=sufficient_distance,
             is_seed_only=is_seed_only,
+            deferral=deferral,
             cancellation_flags=self._cancellation.flags,
         )
         searches = [search, *(search.replace_pointer("workspace", w) for _, w in workspaces[1:])]
@@ -163,8 +184,6 @@ class Search:
         )
         for sizes, workspace in reversed(workspaces):
             release_workspace(sizes, workspace)
-        if not isinstance(batch, slice):
-            self.queries[batch] = queries
 
     def _split_batches(self, scope: Scope, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
@@ -193,7 +212,7 @@ class Search:
         scope, count = max(self._scopes, key=lambda scope: scope.row_count), len(self._patches)
         # A sample misses most of many separate clusters, and their home cells are as fast.
         has_many_homes = scope.homes.get_field("count") > SAMPLE_SIZES[0]
-        samples = [] if has_many_homes else scope.samples
+        samples = [] if has_many_homes else scope.get_samples(self._cancellation)
         selections = [np.empty(0, np.int64)]
         for start in range(0, count, BATCH_QUERIES):
             self._cancellation.raise_if_cancelled()
@@ -227,15 +246,21 @@ class Search:
         return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
 
 
-def prepare_homes(scope: Scope, thread_count: int = 1) -> None:
-    """Call `measure_homes` once, if the scope is large enough to gain from it."""
+def prepare_homes(scope: Scope, thread_count: int, cancellation: Cancellation) -> None:
+    """Call `measure_homes` until it has succeeded once, if the scope is large enough to gain."""
     if not scope.home_lock.acquire(blocking=False):
         return
     if scope.cell_count >= MIN_HOME_CELLS and scope.partitions[0].dimension >= SKETCH_AXES:
-        measure_homes(scope, thread_count)
+        try:
+            measure_homes(scope, thread_count, cancellation)
+        except BaseException:
+            scope.home_lock.release()
+            raise
 
 
-def measure_homes(scope: Scope, thread_count: int = 1) -> None:
+def measure_homes(
+    scope: Scope, thread_count: int = 1, cancellation: Cancellation | None = None
+) -> None:
     """Set `scope.homes`, by searching for each center outside its own cell."""
     dimension = scope.partitions[0].dimension
     centers = np.concatenate([partition.centers[:, :dimension] for partition in scope.partitions])
@@ -243,7 +268,7 @@ def measure_homes(scope: Scope, thread_count: int = 1) -> None:
     pairs = zip(scope.partitions, scope.column_counts, strict=True)
     is_cell = [np.arange(count) < len(partition.cells) for partition, count in pairs]
     columns = np.flatnonzero(np.concatenate(is_cell))
-    search = Search([scope], centers, thread_count, Cancellation())
+    search = Search([scope], centers, thread_count, cancellation or Cancellation())
     search.queries["distance"] = MAX_EXCLUSION_RATIO * np.minimum(radii, np.quantile(radii, 0.9))
     search.queries["home_column"] = columns
     search._search_scope(scope, None)

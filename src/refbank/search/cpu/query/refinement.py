@@ -9,83 +9,22 @@ from numba import int64
 
 from refbank.search.cpu.format.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT
 from refbank.search.cpu.format.projection import (
-    ABSOLUTE_MARGIN,
-    RELATIVE_MARGIN,
     ROUND_UP,
-    TWO,
     find_largest_magnitude,
     quantize_values,
     subtract_center,
 )
-from refbank.search.cpu.query.workspace import get_score_limit, get_slot_stage
-from refbank.search.cpu.runtime.atomics import acquire_lock, release_lock
+from refbank.search.cpu.query.deferred_rows import defer_candidates
+from refbank.search.cpu.query.reach import is_within_reach, record_row
+from refbank.search.cpu.query.workspace import get_score_limit
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
 from refbank.search.cpu.runtime.products import multiply_nibbles
 from refbank.search.cpu.runtime.simd import find_first_bit, prefetch_bytes
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
-# Exceeds every distance between valid rows, and has a finite float32 square.
-MAX_BOUND = 4e18
-# Exceeds the relative error of a squared canonical distance in 4,096 dimensions.
-WIDE_MARGIN = 2.0**-44
-# Exceeds the norm of a row's decoded coordinates in a basis, relative to its cell's radius.
-CODE_NORM_RATIO = 1.125
 PREFETCHED_ROWS = 4
 PREFETCHED_RESIDUALS = 24
-
-
-@compile_inline
-def update_bound(search: StructPointer, query: StructPointer) -> None:
-    """Derive the float32 bound that the filters use from `query.distance`."""
-    if query.row_id >= 0 and query.distance < search.sufficient_distance:
-        query.bound = np.nan
-    else:
-        query.bound = min(query.distance, MAX_BOUND) * ROUND_UP + ABSOLUTE_MARGIN
-
-
-@compile_inline
-def _compute_excess(query: StructPointer, slot: StructPointer) -> float:
-    """Return an upper bound on |q - x|^2 - |q|^2 for a far query q and each row x within reach."""
-    distance = min(query.distance, MAX_BOUND) if query.bound >= 0 else np.nan
-    return float(distance * distance * (1 + WIDE_MARGIN) - slot.squared_norm * (1 - WIDE_MARGIN))
-
-
-@compile_inline
-def update_box_limit(query: StructPointer, slot: StructPointer) -> None:
-    """Derive the slot's `box_limit` from its query's bound. NaN is within reach of no box."""
-    bound = query.bound
-    if slot.box_scale < 1:
-        scale, radius = np.float64(slot.box_scale), np.float64(slot.cell_radius)
-        excess, norm = _compute_excess(query, slot), scale * slot.norm
-        square = scale * excess + norm * norm + radius * radius
-        reaches_ball = excess >= -2 * radius * slot.norm
-        bound = np.float32(min(np.sqrt(square), MAX_BOUND) if reaches_ball else np.nan)
-        bound = bound * ROUND_UP + ABSOLUTE_MARGIN
-    reach = bound + slot.box_error
-    slot.box_limit = reach * reach
-
-
-@compile_inline
-def update_reach(workspace: StructPointer, cell: StructPointer, slot_index: int) -> None:
-    """Derive the slot's score limit from its query's bound, and copy it to the slot's stages."""
-    slot = workspace.slots[slot_index]
-    query = workspace.queries[slot.query]
-    if slot.squared_norm > 0:
-        error = slot.error + 2 * RELATIVE_MARGIN * slot.norm
-        slot.limit = _compute_excess(query, slot) + 2 * error * CODE_NORM_RATIO * slot.cell_radius
-        slot.slope = TWO * (slot.norm + slot.error + slot.cell_radius) * ROUND_UP
-    else:
-        reach = query.bound + slot.error
-        slot.limit, slot.slope = reach * reach - slot.term, TWO * reach
-    for stage in range(cell.stage_count):
-        record = get_slot_stage(workspace, cell, stage, slot_index)
-        record.limit, record.slope = slot.limit, slot.slope
-
-
-@compile_inline
-def _is_within_reach(candidate: StructPointer, slot: StructPointer) -> bool:
-    return bool(candidate.score <= get_score_limit(slot, candidate.error))
 
 
 @compile_function
@@ -111,7 +50,7 @@ def verify_candidates(
             slot = slots[candidates[index].slot]
             pending[pending_count] = index
             is_due = (best_candidates[candidates[index].slot] == index) == is_best
-            pending_count += is_due & _is_within_reach(candidates[index], slot)
+            pending_count += is_due & is_within_reach(candidates[index], slot)
         for position in range(-PREFETCHED_ROWS, pending_count):
             if position + PREFETCHED_ROWS < pending_count:
                 row = candidates[pending[position + PREFETCHED_ROWS]].row
@@ -121,7 +60,7 @@ def verify_candidates(
                 continue
             candidate = candidates[pending[position]]
             slot = slots[candidate.slot]
-            if not _is_within_reach(candidate, slot):
+            if not is_within_reach(candidate, slot):
                 continue
             workspace.counters.verifications += 1
             query, patch = workspace.queries[slot.query], search.patches + slot.query * dimension
@@ -133,15 +72,7 @@ def verify_candidates(
                 query.smaller_excluded_row_id,
             ):
                 continue
-            acquire_lock(cast_pointer(query, int64))
-            if distance < query.distance or (
-                distance == query.distance and (query.row_id < 0 or row_id < query.row_id)
-            ):
-                query.distance, query.row_id = distance, row_id
-                update_bound(search, query)
-                update_box_limit(query, slot)
-                update_reach(workspace, cell, int64(candidate.slot))
-            release_lock(cast_pointer(query, int64))
+            record_row(search, cell, int64(candidate.slot), distance, row_id)
 
 
 @compile_inline
@@ -238,5 +169,7 @@ def refine_candidates(
                 survivor.score, survivor.error = score, residual.error
                 survivor_count += 1
         count = survivor_count
-    if count:
+    if count and search.deferral.is_enabled:
+        defer_candidates(search, partition, segment, cell_index, count)
+    elif count:
         verify_candidates(search, segment, partition.cells[cell_index], count)

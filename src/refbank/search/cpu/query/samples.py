@@ -16,6 +16,7 @@ from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import LEAF_ROWS
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.segment import Segment
+from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
 from refbank.vectors import Vectors
 
@@ -49,7 +50,7 @@ class RowSample:
         return selection[~is_settled]
 
 
-def draw_samples(segments: Sequence[Segment]) -> list[RowSample]:
+def draw_samples(segments: Sequence[Segment], cancellation: Cancellation) -> list[RowSample]:
     """Return the samples that `segments` are large enough for, without reading other rows."""
     rng, row_count = np.random.default_rng(0), sum(segment.live_count for segment in segments)
     samples = []
@@ -63,7 +64,7 @@ def draw_samples(segments: Sequence[Segment]) -> list[RowSample]:
             leaves, lanes = np.divmod(draws, LEAF_ROWS)
             is_live = ((segment.live_masks[leaves] >> lanes) & 1) == 1
             positions = (segment.leaves["row_start"][leaves] + lanes)[is_live]
-            vectors.append(segment.vectors[positions])
+            vectors.append(segment.read_vectors(positions.astype(np.int64), cancellation))
             row_ids.append(segment.row_ids[positions])
         order = rng.permutation(sum(map(len, row_ids)))[:size]
         if len(order):

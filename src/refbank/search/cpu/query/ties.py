@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.segment import Segment
+from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
 from refbank.vectors import Vectors
 
@@ -24,22 +25,28 @@ _CANDIDATE_COUNT = 3  # A query excludes at most two.
 
 
 class TiedRows:
-    """The bounding box of some segments' rows, and the live rows with the smallest ids."""
+    """The bounding box of some segments' live rows, and those with the smallest ids."""
 
-    def __init__(self, segments: Sequence[Segment]) -> None:
-        self._low = np.min([segment.vectors.min(axis=0) for segment in segments], axis=0)
-        self._high = np.max([segment.vectors.max(axis=0) for segment in segments], axis=0)
+    def __init__(self, segments: Sequence[Segment], cancellation: Cancellation) -> None:
+        self._low = np.full(segments[0].vectors.shape[1], np.inf, np.float32)
+        self._high = -self._low
+        for segment in segments:
+            segment.map_live_rows(self._widen_box, 1, cancellation)
         row_ids, vectors = [], []
         for segment in segments:
             live = segment.get_live_positions()
             first = live[np.argsort(segment.row_ids[live])[:_CANDIDATE_COUNT]]
             row_ids.append(segment.row_ids[first])
-            vectors.append(segment.vectors[first])
+            vectors.append(segment.read_vectors(first, cancellation))
         order = np.argsort(np.concatenate(row_ids))[:_CANDIDATE_COUNT]
         self._row_ids, self._vectors = (
             np.concatenate(row_ids)[order],
             np.concatenate(vectors)[order],
         )
+
+    def _widen_box(self, _: Indices, vectors: Vectors) -> None:
+        np.minimum(self._low, vectors.min(axis=0), out=self._low)
+        np.maximum(self._high, vectors.max(axis=0), out=self._high)
 
     def settle_queries(
         self, patches: Vectors, queries: NDArray[Any], selection: Indices

@@ -89,6 +89,18 @@ SLOT_STAGE_BYTES = 32
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
 CANDIDATE = StructType("Candidate", slot=int32, row=int32, score=float32, error=float32)
+DEFERRED_ROW = StructType("DeferredRow", query=int32, position=int32, lower_bound=float64)
+# Collects the candidates of a search whose rows are not in memory; see `deferral.py`. A position
+# numbers the rows of all segments, and stands in for the `row_id` of a query.
+DEFERRAL = StructType(
+    "Deferral",
+    is_enabled=int64,
+    margin=float64,  # of an estimate, relative to its worst-case error; inf never lowers a bound
+    free_count=CPointer(int64),  # `rows` is filled from its end; negative after an overflow
+    rows=DEFERRED_ROW,
+    marked_queries=CPointer(uint8),  # those with a candidate that `rows` had no room for
+    marked_rows=CPointer(uint8),  # [position]
+)
 COUNTERS = StructType(
     "Counters",
     projections=int64,
@@ -193,6 +205,7 @@ SEARCH = StructType(
     queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
+    deferral=DEFERRAL,
     cancellation_flags=CPointer(int64),  # set by another thread
 )
 

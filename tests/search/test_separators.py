@@ -8,7 +8,6 @@ from numpy.testing import assert_array_equal
 
 from refbank.banks.layout import train_router
 from refbank.search import ExactIndex, compute_distances, search_indexes
-from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.indexing import component_cells
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.simulation.mixture import PROFILES, Mixture
@@ -36,7 +35,7 @@ def test_separators_keep_the_rows_that_touch_them(bank, scale, offset):
     """Patches lie on the normals above the supporting rows, and have no slack in their bounds."""
     rows = bank[0] * np.float32(scale) + np.float32(offset)
     index = ExactIndex.build(rows)
-    subindex = Subindex.from_arrays(index.get_arrays())
+    (subindex,) = ExactIndex.from_arrays(index.get_arrays())._subindexes
     separators, segment = subindex.partition.separators, subindex.segments[0]
     labels, matching_count = segment.get_labels(np.arange(ROW_COUNT)), 0
     for cell in np.unique(labels)[::4]:

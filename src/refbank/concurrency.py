@@ -52,7 +52,7 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:
     """Cancel `tasks` and wait until they have ended."""
     for task in tasks:
         task.cancel()

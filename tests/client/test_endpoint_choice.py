@@ -59,7 +59,8 @@ def test_unused_endpoint_is_asked_while_the_route_of_the_used_one_lacks_a_shard(
     async def score_parts():
         connection = Connection(["http://plant", "http://center"], "token", None)
         connection.request_once = request_once
-        connection.health.record_utilization("http://plant", 0.0)
+        with connection.health.track_request("http://plant", "http"):
+            pass
         scorer = RemoteScorer(connection, "door", None)
         while len(requested_urls) < 200:
             with contextlib.suppress(UnavailableError):

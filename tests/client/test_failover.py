@@ -3,47 +3,57 @@ import asyncio
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
-from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
+from refbank.protocol.failover import race_nodes, retry_until_timeout
+from refbank.protocol.node_health import NodeState
 from refbank.protocol.transport import NodeUnreachableError
 
 
-def run_race(outcomes, health=None):
-    """Each node has a list of outcomes; None never answers."""
-    attempts = []
+@pytest.fixture
+def run_race(simulate_cluster):
+    def run(outcomes):
+        """Each node has a list of outcomes; None pauses it. Return the result and the attempts."""
+        run.cluster = cluster = simulate_cluster(outcomes)
+        attempts = []
 
-    async def attempt(url):
-        attempts.append(url)
-        outcome = outcomes[url].pop(0)
-        if outcome is None:
-            await asyncio.Event().wait()
-        if isinstance(outcome, Exception):
-            raise outcome
-        return outcome
+        async def attempt(url):
+            attempts.append(url)
+            outcome = outcomes[url].pop(0)
+            if outcome is None:
+                cluster.nodes[url].state = "paused"
+                await asyncio.Event().wait()
+            if isinstance(outcome, Exception):
+                raise outcome
+            if isinstance(outcome, float):
+                await asyncio.sleep(outcome)
+            return outcome
 
-    async def wait_until_late(_):
-        await asyncio.sleep(0.01)
+        race = race_nodes(cluster.health, "http", lambda: list(outcomes), attempt)
+        return cluster.run(race), attempts
 
-    race = race_nodes(health or NodeHealth(), lambda: list(outcomes), attempt, wait_until_late)
-    return asyncio.run(race), attempts
-
-
-def test_silent_node_is_hedged_and_then_avoided():
-    health = NodeHealth()
-    assert run_race({"a": [None], "b": ["answer"]}, health) == ("answer", ["a", "b"])
-    assert health.sort_urls(["a", "b"]) == ["b", "a"]
+    return run
 
 
-def test_silent_node_does_not_block_retries_on_the_others():
+def test_silent_node_is_passed_and_then_avoided(run_race):
+    assert run_race({"a": [None], "b": ["answer"]}) == ("answer", ["a", "b"])
+    assert run_race.cluster.health.is_down("a")
+
+
+def test_busy_node_that_answers_probes_is_not_passed(run_race):
+    assert run_race({"a": [60.0], "b": ["answer"]}) == (60.0, ["a"])
+    assert len(run_race.cluster.probe_urls) < 30
+
+
+def test_silent_node_does_not_block_retries_on_the_others(run_race):
     outcomes = {"a": [None], "b": [UnavailableError("election"), "answer"]}
     assert run_race(outcomes) == ("answer", ["a", "b", "b"])
 
 
-def test_stated_reason_is_raised_rather_than_a_connection_failure():
+def test_stated_reason_is_raised_rather_than_a_connection_failure(run_race):
     with pytest.raises(OverloadedError):
         run_race({"a": [OverloadedError("full")], "b": [NodeUnreachableError("refused")]})
 
 
-def test_permanent_error_is_not_retried():
+def test_permanent_error_is_not_retried(run_race):
     outcomes = {"a": [InvalidInputError("bad")], "b": ["answer"]}
     with pytest.raises(InvalidInputError):
         run_race(outcomes)
@@ -58,16 +68,15 @@ def test_timeout_keeps_the_type_and_message_of_the_last_error():
         asyncio.run(retry_until_timeout(refuse, 0.05))
 
 
-def test_overload_is_not_spread_to_every_replica():
+def test_overload_is_not_spread_to_every_replica(run_race):
     outcomes = {url: [OverloadedError("full")] for url in "abcd"}
     with pytest.raises(OverloadedError):
         run_race(outcomes)
     assert [len(remaining) for remaining in outcomes.values()] == [0, 0, 1, 1]
 
 
-def test_used_node_is_preferred_until_it_is_saturated():
-    health = NodeHealth()
-    health.record_utilization("a", 0.3)
-    assert sum(health.sort_urls("ab")[0] == "a" for _ in range(1000)) > 900
-    health.record_utilization("a", 1.0)
-    assert sum(health.sort_urls("ab")[0] == "a" for _ in range(1000)) < 400
+def test_connected_node_is_preferred_until_it_is_saturated():
+    used, unused = NodeState(measured_at=0.0, is_connected={"frames": True}), NodeState()
+    assert used.compute_weight("frames", 1.0) > 100 * unused.compute_weight("frames", 1.0)
+    used.utilization = 1.0
+    assert used.compute_weight("frames", 1.0) < unused.compute_weight("frames", 1.0)

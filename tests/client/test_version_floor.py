@@ -1,7 +1,7 @@
 """One call scores on one version, which is never below one that its client has returned."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -16,7 +16,7 @@ from refbank.scoring.remote.scorer import RemoteScorer
 @pytest.fixture
 def scorer(monkeypatch):
     monkeypatch.setattr(scorer_module, "_REQUEST_PATCH_COUNT", 1)
-    return RemoteScorer(Mock(), "p", None)
+    return RemoteScorer(MagicMock(), "p", None)
 
 
 def set_answers(scorer, *answers):

@@ -3,7 +3,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from refbank.protocol.frames import FRAME_VERSION_HEADER
 from refbank.protocol.stream_pool import PooledStream, StreamPool
 
 
@@ -66,15 +65,12 @@ def test_failed_handshake_fails_the_request():
         asyncio.run(StreamPool(refuse_connection).exchange_frames(b"", ()))
 
 
-@pytest.mark.parametrize("has_extensions", [False, True])
-def test_only_a_node_that_announces_extensions_gets_one_or_a_cancellation(has_extensions):
+def test_cancelled_request_is_cancelled_on_the_node():
     frames = Mock(read_frame=asyncio.Event().wait)
     frames.transport.is_closing = lambda: False
 
     async def open_stream():
-        return PooledStream(
-            frames, Mock(headers={FRAME_VERSION_HEADER: "2"} if has_extensions else {})
-        )
+        return PooledStream(frames, Mock())
 
     async def cancel_request():
         request = asyncio.create_task(StreamPool(open_stream).exchange_frames(b"{}\0{}", ()))
@@ -83,5 +79,4 @@ def test_only_a_node_that_announces_extensions_gets_one_or_a_cancellation(has_ex
         await run_ready_tasks()
 
     asyncio.run(cancel_request())
-    frames.write_frame.assert_called_once_with(b"{}\0{}" if has_extensions else b"{}", ())
-    assert frames.write_cancellation.called == has_extensions
+    frames.write_cancellation.assert_called_once()

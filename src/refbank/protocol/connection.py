@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
-import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,22 +10,19 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from refbank.concurrency import cancel_tasks
-from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
+from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError
 from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.credentials import derive_scoring_token, read_public_key
-from refbank.protocol.failover import NodeHealth, race_nodes, retry_until_timeout
+from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
+from refbank.protocol.node_health import SILENCE_TIMEOUT_SECONDS, NodeHealth
 from refbank.protocol.transport import Transport, format_bearer_header
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
-_FIRST_PROBE_SECONDS = 0.3
-_MAX_PROBE_INTERVAL_SECONDS = 3.0
-_SILENCE_SECONDS = 0.7
-_UPLOAD_SILENCE_SECONDS = 3.0
+_UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
 
@@ -57,42 +52,13 @@ class Connection:
             raise InvalidInputError(
                 f"cannot load ca_certificate={ca_certificate}: {error}"
             ) from error
-        self.health = NodeHealth()
-        self._probes: dict[str, asyncio.Task[None]] = {}
-        self._answered_at: dict[str, float] = {}
+        self.health = NodeHealth(self.transport)
         self._group_urls: dict[str, list[str]] = {}
 
     def _create_authorization(self, url: str) -> dict[str, str]:
         """A replica that a route names may be a plant's node, which could misuse a whole token."""
         is_endpoint = url in self.endpoints
         return format_bearer_header(self.token if is_endpoint else derive_scoring_token(self.token))
-
-    async def _probe_node(self, url: str) -> None:
-        with contextlib.suppress(UnavailableError):
-            await self.transport.request_bytes(
-                url, "GET", "/health", timeout_seconds=_UPLOAD_SILENCE_SECONDS
-            )
-            self._answered_at[url] = time.monotonic()
-
-    async def _wait_until_silent(self, url: str, silence_seconds: float) -> None:
-        """Return when `url` has answered nothing, probes included, for `silence_seconds`.
-
-        A node that is merely busy is not hedged, since that would only add load.
-        """
-        checked_at = started_at = time.monotonic()
-        await asyncio.sleep(_FIRST_PROBE_SECONDS)
-        while True:
-            if self._answered_at.get(url, 0.0) < checked_at:
-                if url not in self._probes or self._probes[url].done():
-                    self._probes[url] = asyncio.create_task(self._probe_node(url))
-                await asyncio.wait([self._probes[url]], timeout=silence_seconds)
-                if self._answered_at.get(url, 0.0) < checked_at:
-                    return
-            checked_at = time.monotonic()
-            await asyncio.sleep(min(checked_at - started_at, _MAX_PROBE_INTERVAL_SECONDS))
-
-    def get_last_answering_url(self) -> str | None:
-        return max(self._answered_at, key=self._answered_at.__getitem__, default=None)
 
     async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
         """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
@@ -119,29 +85,30 @@ class Connection:
         """
         preferred = [url for url in self.endpoints if url in preferred_urls]
         is_upload = "chunks" in options and not is_live_part
-        silence_seconds = _UPLOAD_SILENCE_SECONDS if is_upload else _SILENCE_SECONDS
+        silence_seconds = _UPLOAD_SILENCE_TIMEOUT_SECONDS if is_upload else SILENCE_TIMEOUT_SECONDS
 
         def list_urls() -> list[str]:
-            is_reachable = not all(map(self.health.is_unreachable, preferred))
-            urls = self.health.sort_urls(preferred if is_reachable else self.endpoints)
+            is_reachable = not all(map(self.health.is_down, preferred))
+            urls = self.health.sort_urls(preferred if is_reachable else self.endpoints, "http")
             return sorted(urls, key=lambda url: url != first_url)
 
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
             async with self.transport.open_response(
-                url, method, path, timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS, **options
+                url,
+                method,
+                path,
+                timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
+                is_paced=is_upload,
+                **options,
             ) as response:
-                self._answered_at[url] = time.monotonic()
                 return response.headers, await response.read()
 
         return await race_nodes(
-            self.health,
-            list_urls,
-            send_request,
-            lambda url: self._wait_until_silent(url, silence_seconds),
+            self.health, "http", list_urls, send_request, silence_timeout_seconds=silence_seconds
         )
 
     async def close(self) -> None:
-        await cancel_tasks(self._probes.values())
+        await self.health.close()
         await self.transport.close()
 
     async def request_bytes(

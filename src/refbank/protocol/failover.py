@@ -1,77 +1,26 @@
-"""Retries, hedged requests, and what a client has learned about each node."""
+"""Failover between nodes, one hedge, and retries."""
 
 from __future__ import annotations
 
 import asyncio
-import random
+import math
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 from refbank.concurrency import retry_with_backoff
 from refbank.errors import ForeignClusterError, OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.node_health import (
+    PROBE_INTERVAL_SECONDS,
+    SILENCE_TIMEOUT_SECONDS,
+    Channel,
+    NodeHealth,
+)
 from refbank.protocol.transport import NodeUnreachableError
 
 T = TypeVar("T")
 
-_PENALTY_SECONDS = 0.5
-_MAX_PENALTY_DOUBLINGS = 5
-_UTILIZATION_LIFETIME_SECONDS = 5.0
-# A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
-_UNUSED_NODE_WEIGHT = 0.01
-_RETRY_INTERVAL_SECONDS = 0.25
-_MAX_OVERLOADED_COUNT = 2
-
-
-class NodeHealth:
-    """Orders nodes: responsive before penalized, and the less utilized more often first."""
-
-    def __init__(self) -> None:
-        self._penalty_ends: dict[str, float] = {}
-        self._silence_counts: Counter[str] = Counter()  # consecutive penalties without an answer
-        self._utilizations: dict[str, tuple[float, float]] = {}
-
-    def record_failure(self, url: str, *, unreachable: bool) -> None:
-        """Avoid `url` briefly. Repeated silence doubles the time; one slow answer must not
-        move a busy client's whole load to the other replicas for long."""
-        now = time.monotonic()
-        if not unreachable:
-            del self._silence_counts[url]
-        elif self._penalty_ends.get(url, 0.0) <= now or not self._silence_counts[url]:
-            self._silence_counts[url] += 1
-        doublings = min(self._silence_counts[url], _MAX_PENALTY_DOUBLINGS)
-        self._penalty_ends[url] = now + _PENALTY_SECONDS * 2**doublings
-
-    def record_success(self, url: str) -> None:
-        self._penalty_ends.pop(url, None)
-        del self._silence_counts[url]
-
-    def record_utilization(self, url: str, utilization: float) -> None:
-        self._utilizations[url] = (utilization, time.monotonic())
-
-    def record_connection(self, url: str) -> None:
-        self._utilizations.setdefault(url, (0.0, -float("inf")))
-
-    def has_answered(self, url: str) -> bool:
-        return url in self._utilizations
-
-    def is_unreachable(self, url: str) -> bool:
-        return self._silence_counts[url] > 0 and self._penalty_ends[url] > time.monotonic()
-
-    def sort_urls(self, urls: Iterable[str]) -> list[str]:
-        now = time.monotonic()
-
-        def compute_key(url: str) -> tuple[float, float]:
-            utilization, measured_at = self._utilizations.get(url, (0.0, 0.0))
-            if now - measured_at > _UTILIZATION_LIFETIME_SECONDS:
-                utilization = 0.3
-            weight = max(1.0 - utilization, 0.1) ** 3
-            if not self.has_answered(url):
-                weight *= _UNUSED_NODE_WEIGHT
-            return max(self._penalty_ends.get(url, 0.0), now), random.expovariate(weight)
-
-        return sorted(urls, key=compute_key)
+_MAX_OVERLOADED_COUNT = 2  # Each refusal costs an overloaded node the time to answer it.
 
 
 def select_error(errors: Sequence[RefbankError]) -> RefbankError:
@@ -93,57 +42,76 @@ def _discard_result(task: asyncio.Task[Any]) -> None:
 
 async def race_nodes(
     health: NodeHealth,
+    channel: Channel,
     list_urls: Callable[[], Sequence[str]],
-    attempt: Callable[[str], Coroutine[Any, Any, T]],
-    wait_until_late: Callable[[str], Coroutine[Any, Any, None]],
+    attempt: Callable[[str], Awaitable[T]],
+    *,
+    hedge_seconds: float = math.inf,
+    silence_timeout_seconds: float = SILENCE_TIMEOUT_SECONDS,
 ) -> T:
     """Return the first answer of `attempt`, which must be idempotent, from any node.
 
-    The next node of `list_urls()` is tried when an attempt is unavailable, or in parallel when
-    `wait_until_late` returns. Raises once every node has failed.
+    The next node of `list_urls()` is tried when an attempt is unavailable or its node is silent.
+    After `hedge_seconds`, two responsive nodes work at once. Raises once every node has failed.
     """
-    running: dict[asyncio.Task[T], str] = {}
+
+    async def track_attempt(url: str) -> T:
+        with health.track_request(url, channel):
+            return await attempt(url)
+
+    running: dict[str, asyncio.Task[T]] = {}  # oldest first
+    watchers: dict[str, asyncio.Task[None]] = {}  # Each is done once its node is silent.
     failures: dict[str, UnavailableError] = {}
-    late_urls: set[str] = set()
-    timer: asyncio.Task[None] | None = None
+    hedge_at = watch_at = math.inf
     try:
         while True:
-            urls = list_urls()
-            # Each refusal costs an overloaded node the time to receive the request.
-            if sum(type(e) is OverloadedError for e in failures.values()) >= _MAX_OVERLOADED_COUNT:
-                urls = [url for url in urls if url in running.values()]
-            url = next((u for u in urls if u not in failures and u not in running.values()), None)
-            if url is not None:
-                running[asyncio.create_task(attempt(url))] = url
-                timer = asyncio.create_task(wait_until_late(url))
-            elif set(urls).isdisjoint(running.values()):
-                raise select_error([NodeUnreachableError("no node answered"), *failures.values()])
-            else:
-                timer = asyncio.create_task(asyncio.sleep(_RETRY_INTERVAL_SECONDS))
-            done, _ = await asyncio.wait([*running, timer], return_when=asyncio.FIRST_COMPLETED)
-            timer.cancel()
-            if timer in done and url is not None:
-                late_urls.add(url)
-            elif timer in done:
+            now, retry_at = time.monotonic(), math.inf
+            if now >= watch_at:
+                for url in running.keys() - watchers.keys():
+                    watching = health.wait_until_silent(url, channel, silence_timeout_seconds)
+                    watchers[url] = asyncio.create_task(watching)
+                watch_at = math.inf
+            active_count = sum(url not in watchers or not watchers[url].done() for url in running)
+            if active_count < (2 if now >= hedge_at else 1):
+                urls = list_urls()
+                overloaded_count = sum(type(e) is OverloadedError for e in failures.values())
+                untried = [url for url in urls if url not in failures and url not in running]
+                if untried and overloaded_count < _MAX_OVERLOADED_COUNT:
+                    if active_count == 0:  # A hedge during a handshake would only cause another.
+                        hedge_at = now + hedge_seconds
+                        if not health.is_connected(untried[0], channel):
+                            hedge_at += SILENCE_TIMEOUT_SECONDS
+                    running[untried[0]] = asyncio.create_task(track_attempt(untried[0]))
+                    watch_at = min(watch_at, now + PROBE_INTERVAL_SECONDS)
+                elif running.keys().isdisjoint(urls):
+                    errors = [NodeUnreachableError("no node answered"), *failures.values()]
+                    raise select_error(errors)
+                else:
+                    retry_at = now + PROBE_INTERVAL_SECONDS
+            wake_at = min(retry_at, watch_at, hedge_at if hedge_at > now else math.inf)
+            done, _ = await asyncio.wait(
+                [*running.values(), *(task for task in watchers.values() if not task.done())],
+                timeout=None if wake_at == math.inf else wake_at - now,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if not done and wake_at == retry_at:
                 failures.clear()  # A silent node must not keep the others from being retried.
-            for task in [task for task in running if task.done()]:
-                finished_url = running.pop(task)
+            for url in [url for url, task in running.items() if task.done()]:
+                older_urls = list(running)[: list(running).index(url)]
+                if url in watchers:
+                    watchers.pop(url).cancel()
                 try:
-                    result = task.result()
+                    result = running.pop(url).result()
                 except UnavailableError as error:
-                    failures[finished_url] = error
-                    unreachable = isinstance(error, NodeUnreachableError)
-                    health.record_failure(finished_url, unreachable=unreachable)
+                    failures[url] = error
                     continue
-                health.record_success(finished_url)
-                for late_url in late_urls.intersection(running.values()):
-                    health.record_failure(late_url, unreachable=True)
+                for older_url in older_urls:
+                    health.record_lost_race(older_url)
                 return result
     finally:
-        for remaining in (*running, timer):
-            if remaining is not None:
-                remaining.cancel()
-                remaining.add_done_callback(_discard_result)
+        for remaining in (*running.values(), *watchers.values()):
+            remaining.cancel()
+            remaining.add_done_callback(_discard_result)
 
 
 async def retry_until_timeout(

@@ -12,14 +12,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, cast
 
 import aiohttp
 
 from refbank.concurrency import cancel_tasks
-from refbank.protocol.frames import EXTENSION_SEPARATOR, FRAME_VERSION_HEADER, Frame, FrameStream
-
-T = TypeVar("T")
+from refbank.protocol.frames import Frame, FrameStream, encode_frame
+from refbank.protocol.upload_pacing import UploadPacer
 
 IDLE_SECONDS = 60.0
 _MAX_HANDSHAKE_COUNT = 2  # at a time
@@ -33,15 +32,6 @@ class PooledStream:
     upgrade: aiohttp.ClientResponse  # owns the connection
     used_at: float = 0.0
 
-    @property
-    def frame_version(self) -> int:
-        value = self.upgrade.headers.get(FRAME_VERSION_HEADER, "")
-        return int(value) if value.isdecimal() else 1
-
-    @property
-    def has_extensions(self) -> bool:
-        return self.frame_version >= 2
-
     def close(self) -> None:
         self.frames.transport.abort()
         self.upgrade.close()
@@ -52,35 +42,40 @@ class StreamPool:
         self._open_stream = open_stream
         self._idle: deque[PooledStream] = deque()
         self._openings: set[asyncio.Task[None]] = set()
-        self._exchanges: set[asyncio.Task[Frame]] = set()
+        self._exchanges: dict[asyncio.Future[Any], PooledStream] = {}  # by the awaited reply
 
-    async def exchange_frames(self, header: bytes, body: Sequence[bytes | memoryview]) -> Frame:
-        stream = await self._take_stream()
-        if not stream.has_extensions:
-            header = header.partition(EXTENSION_SEPARATOR)[0]
-        exchange = _start_task(self._exchanges, self._exchange_frames(stream, header, body))
-        try:
-            return await asyncio.shield(exchange)
-        except asyncio.CancelledError:
-            # The exchange was scheduled before this task could resume, so it has sent its frame.
-            if stream.has_extensions and not exchange.done():
-                with contextlib.suppress(ConnectionError):
-                    stream.frames.write_cancellation()
-            asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, exchange.cancel)
-            raise
-
-    async def _exchange_frames(
-        self, stream: PooledStream, header: bytes, body: Sequence[bytes | memoryview]
+    async def exchange_frames(
+        self, header: bytes, body: Sequence[bytes | memoryview], pacer: UploadPacer | None = None
     ) -> Frame:
+        stream = await self._take_stream()
+        frames = stream.frames
         try:
-            stream.frames.write_frame(header, body)
-            reply = await stream.frames.read_frame()
-            assert reply is not None
+            if pacer is None:
+                frames.write_frame(header, body)
+            else:
+                chunks = encode_frame(header, body)
+                await pacer.write_chunks(frames.transport, chunks, frames.write_chunk)
         except BaseException:
-            stream.close()
+            stream.close()  # A partial frame makes the connection unusable.
             raise
-        self._release_stream(stream)
-        return reply
+        reply = asyncio.ensure_future(frames.read_frame())
+        self._exchanges[reply] = stream
+        reply.add_done_callback(self._finish_exchange)
+        try:
+            return cast(Frame, await asyncio.shield(reply))
+        except asyncio.CancelledError:
+            if not reply.done():
+                with contextlib.suppress(ConnectionError):
+                    frames.write_cancellation()
+                asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, reply.cancel)
+            raise
+
+    def _finish_exchange(self, reply: asyncio.Future[Any]) -> None:
+        stream = self._exchanges.pop(reply)
+        if reply.cancelled() or reply.exception() is not None:
+            stream.close()
+        else:
+            self._release_stream(stream)
 
     async def _take_stream(self) -> PooledStream:
         # The newest stream stays open, so that the first part after a break needs no handshake.
@@ -92,7 +87,8 @@ class StreamPool:
                     return stream
                 stream.close()
             if len(self._openings) < _MAX_HANDSHAKE_COUNT:
-                _start_task(self._openings, self._add_stream())
+                self._openings.add(opening := asyncio.create_task(self._add_stream()))
+                opening.add_done_callback(self._finish_opening)
             done, _ = await asyncio.wait(self._openings, return_when=asyncio.FIRST_COMPLETED)
             if not self._idle:
                 done.pop().result()
@@ -100,6 +96,11 @@ class StreamPool:
     async def _add_stream(self) -> None:
         async with asyncio.timeout(_OPEN_TIMEOUT_SECONDS):
             self._release_stream(await self._open_stream())
+
+    def _finish_opening(self, opening: asyncio.Task[None]) -> None:
+        self._openings.discard(opening)
+        if not opening.cancelled():
+            opening.exception()  # It is not logged if every caller has left.
 
     def _release_stream(self, stream: PooledStream) -> None:
         stream.used_at = time.monotonic()
@@ -109,17 +110,3 @@ class StreamPool:
         await cancel_tasks([*self._openings, *self._exchanges])
         while self._idle:
             self._idle.pop().close()
-
-
-def _start_task(tasks: set[asyncio.Task[T]], coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-    """Keep the task in `tasks` while it runs. Its error is not logged if nobody awaits it."""
-
-    def finish_task(task: asyncio.Task[T]) -> None:
-        tasks.discard(task)
-        with contextlib.suppress(asyncio.CancelledError):
-            task.exception()
-
-    task = asyncio.create_task(coroutine)
-    tasks.add(task)
-    task.add_done_callback(finish_task)
-    return task

@@ -26,6 +26,7 @@ from refbank.protocol.identity import (
 )
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
+from refbank.protocol.upload_pacing import UploadPacer
 from refbank.system.sockets import set_optional_option
 
 T = TypeVar("T")
@@ -94,13 +95,16 @@ class _ChunkPayload(aiohttp.Payload):
 
     _autoclose = True
 
-    def __init__(self, chunks: Chunks) -> None:
+    def __init__(self, chunks: Chunks, pacer: UploadPacer | None) -> None:
         super().__init__(chunks, content_type="application/octet-stream")
-        self._size = sum(map(len, chunks))
+        self._size, self._pacer = sum(map(len, chunks)), pacer
 
     async def write(self, writer: AbstractStreamWriter) -> None:
         transport = cast(StreamWriter, writer).transport
         try:
+            if self._pacer is not None and transport is not None:
+                await self._pacer.write_chunks(transport, self._value, writer.write)
+                return
             for chunk in self._value:
                 await writer.write(chunk)
         except asyncio.CancelledError:
@@ -177,6 +181,7 @@ class Transport:
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
         self._session: aiohttp.ClientSession | None = None
+        self.pacer = UploadPacer()
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
@@ -213,6 +218,9 @@ class Transport:
                 raise create_node_refusal(url, str(error)) from error
             raise
 
+    def _select_pacer(self, is_paced: bool) -> UploadPacer | None:
+        return self.pacer if is_paced and self.pacer.is_active else None
+
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
@@ -241,9 +249,10 @@ class Transport:
         chunks: Chunks | None = None,
         idle_timeout_seconds: float | None = None,
         headers: Mapping[str, str] | None = None,
+        is_paced: bool = False,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Send `message` as JSON or `chunks` as a binary body; yield the successful response."""
-        body = _ChunkPayload(chunks) if chunks is not None else None
+        body = _ChunkPayload(chunks, self._select_pacer(is_paced)) if chunks is not None else None
         timeout = aiohttp.ClientTimeout(
             total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
@@ -294,13 +303,15 @@ class Transport:
             raise
         return PooledStream(FrameStream(response.connection.transport), response)
 
-    async def exchange_frames(self, url: str, path: str, header: bytes, body: Chunks) -> Frame:
+    async def exchange_frames(
+        self, url: str, path: str, header: bytes, body: Chunks, *, is_paced: bool = False
+    ) -> Frame:
         """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
         key = (None if self._guard is None else self._guard.cluster_id, url + path)
         if (pool := self._stream_pools.get(key)) is None:
             pool = self._stream_pools[key] = StreamPool(lambda: self._open_stream(url, path))
         with _translate_connection_errors(url):
-            return await pool.exchange_frames(header, body)
+            return await pool.exchange_frames(header, body, self._select_pacer(is_paced))
 
     async def close(self) -> None:
         while self._stream_pools:

@@ -69,14 +69,14 @@ class ScoringCalls(BaseCalls):
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
         scorer = self._get_scorer(part_type)
         priority = select_priority(priority, len(rows))
-        async with scorer.reachability.guard_call() if fail_fast else contextlib.nullcontext():
+        async with scorer.outage_guard.guard_call() if fail_fast else contextlib.nullcontext():
             return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids, priority)
 
     async def check_reachability(
         self, part_type: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> None:
         """Raise UnavailableError as early as `score_patches` with `fail_fast` would."""
-        async with self._get_scorer(part_type).reachability.guard_call():
+        async with self._get_scorer(part_type).outage_guard.guard_call():
             await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
 
     async def survey_heads(

@@ -8,10 +8,9 @@ import msgspec
 import numpy as np
 
 from refbank.errors import AuthenticationError, UnavailableError
-from refbank.protocol.call_options import CallOptions, Priority
-from refbank.protocol.failover import NodeHealth
+from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest, decode_manifest
-from refbank.protocol.messages import Credential
+from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.routing import Router
 from refbank.protocol.scores import (
     SHARD_SCORES_PATH,
@@ -41,7 +40,8 @@ async def request_shard_scores(
     body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
     body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
     header = msgspec.json.encode(request) + options.encode_extension()
-    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body)
+    is_paced = options.priority == "background"
+    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body, is_paced=is_paced)
     reply = msgspec.json.decode(frame.header, type=ShardReply)
     if reply.error is not None:
         # Only a gateway names a caller, and it sends its own credential.
@@ -63,26 +63,9 @@ class FanOut:
         routes: RouteSource,
         site: str | None,
     ) -> None:
-        self._transport, self._health, self._routes, self._site = transport, health, routes, site
-        self._replicas: dict[tuple[Priority, Credential | None], Replicas] = {}
+        self._transport, self._routes = transport, routes
+        self.replicas = Replicas(health, routes, site)
         self._routing: tuple[Manifest, Router] | None = None
-
-    async def close(self) -> None:
-        for replicas in list(self._replicas.values()):
-            await replicas.close()
-
-    def _get_replicas(self, options: CallOptions) -> Replicas:
-        """A node delays and refuses each caller and priority separately, so the latencies and
-        refusals of one must not change where and when the others are sent or hedged."""
-        key = (options.priority, options.caller)
-        if key not in self._replicas:
-            health = self._health if key == ("live", None) else NodeHealth()
-            probe_options = CallOptions(options.priority, caller=options.caller)
-            header = probe_options.encode_extension(self._routes.get_route().part_type.name)
-            self._replicas[key] = Replicas(
-                self._transport, health, self._routes, self._site, header
-            )
-        return self._replicas[key]
 
     async def score_patches(
         self,
@@ -93,7 +76,7 @@ class FanOut:
     ) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
         route = self._routes.get_route()
-        groups = self._get_replicas(options).group_shards(route)
+        groups = self.replicas.group_shards(route, query.version or query.min_version or 0)
         if len(groups) > 1:
             return await self._score_in_two_rounds(groups, patches, query, excluded_ids, options)
         if query.version is None and route.version > (query.min_version or 0):
@@ -119,8 +102,9 @@ class FanOut:
             has_bounds=upper_bounds is not None,
             has_exclusions=excluded_ids is not None,
         )
-        return await self._get_replicas(options).send_request(
+        return await self.replicas.send_request(
             request,
+            options,
             lambda url: request_shard_scores(
                 self._transport, url, request, patches, upper_bounds, excluded_ids, options
             ),

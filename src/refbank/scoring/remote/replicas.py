@@ -3,31 +3,25 @@
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
-from refbank.errors import OverloadedError, UnavailableError
-from refbank.protocol.failover import NodeHealth, race_nodes
-from refbank.protocol.messages import Route
-from refbank.protocol.scores import (
-    PATCHES_PER_PART,
-    ScoreQuery,
-    ScoreResult,
-    ShardReply,
-    ShardRequest,
-)
-from refbank.protocol.transport import Transport
-from refbank.scoring.remote.queue_probes import QueueProber
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.failover import race_nodes
+from refbank.protocol.messages import Credential, Replica, Route
+from refbank.protocol.node_health import OUTAGE_TIMEOUT_SECONDS, NodeHealth, Status
+from refbank.protocol.scores import PATCHES_PER_PART, ScoreResult, ShardReply, ShardRequest
 
 Shards = tuple[int, ...]
 
-_MIN_HEDGE_SECONDS = 0.07
-_HANDSHAKE_SECONDS = 0.5  # a hedge during a slow handshake would only cause another
-_INITIAL_PART_SECONDS = 0.04
-_LAGGING_SECONDS = 2.0  # how long a replica is avoided after refusing a version that it lacks
-_MAX_ASSUMED_SECONDS = 0.4  # the latency of a part, while no replica answers in time
-_STALE_ROUTE_SECONDS = 2.0  # a request that has waited this long looks for new replicas
+_MIN_HEDGE_SECONDS: dict[Priority, float] = {"live": 0.07, "background": OUTAGE_TIMEOUT_SECONDS}
+_MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a probe
+_SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
+_OVERLOAD_SECONDS = 2.0  # after a refusal, patches go only to a node whose probe shows room
+_PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
 
 class RouteSource(Protocol):
@@ -40,28 +34,44 @@ class RouteSource(Protocol):
         """Return the encoded "manifest" or "router" of `version`."""
 
 
+@dataclasses.dataclass
+class LatencyEstimate:
+    """Moving averages of the answers of one priority. No I/O."""
+
+    part_seconds: float = 0.04
+    probe_gain_seconds: float = 0.0  # probes are sent while it is positive
+
+    def record_answer(self, latency_seconds: float, node_seconds: float, part_count: float) -> None:
+        # It rises faster than it falls, so that hedging stops when every replica is slow.
+        difference = latency_seconds / part_count - self.part_seconds
+        self.part_seconds += (0.3 if difference > 0 else 0.05) * difference
+        # A probe adds a round trip, so it also needs `node_seconds` above the network's time.
+        gain_seconds = node_seconds - max(latency_seconds - node_seconds, _MIN_PROBED_SECONDS)
+        self.probe_gain_seconds += 0.25 * (gain_seconds - self.probe_gain_seconds)
+
+    def compute_hedge_seconds(self, priority: Priority, part_count: float) -> float:
+        return max(_MIN_HEDGE_SECONDS[priority], 2.5 * self.part_seconds * part_count)
+
+
 class Replicas:
-    def __init__(
-        self,
-        transport: Transport,
-        health: NodeHealth,
-        routes: RouteSource,
-        site: str | None,
-        probe_header: bytes = b"",
-    ) -> None:
+    def __init__(self, health: NodeHealth, routes: RouteSource, site: str | None) -> None:
         self._health, self._routes, self._site = health, routes, site
-        self._part_seconds = _INITIAL_PART_SECONDS  # moving average of the latency of one part
-        self._prober = QueueProber(transport, health, probe_header)
-        self._lagging_until: dict[str, float] = {}  # by URL
-        self._contacted_urls: set[str] = set()  # their handshakes may still be running
+        self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
+        # A node refuses each caller and priority separately. An entry ends with its overload.
+        self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
 
-    async def close(self) -> None:
-        await self._prober.close()
+    async def connect_to_replicas(self) -> None:
+        """Open one connection at a time, since the whole fleet may be starting."""
+        replicas = self._routes.get_route().replicas
+        local_replicas = [replica for replica in replicas if replica.site == self._site]
+        shards = {replica.url: replica.shards for replica in local_replicas or replicas}
+        connected: list[int] = []
+        for url in self._health.sort_urls(shards, "frames"):
+            if any(connected.count(shard) < _PREPARED_REPLICA_COUNT for shard in shards[url]):
+                await asyncio.wait([self._health.start_probe(url, "frames")])
+                connected += shards[url] if self._health.is_connected(url, "frames") else ()
 
-    def _is_lagging(self, url: str) -> bool:
-        return url in self._lagging_until and time.monotonic() < self._lagging_until[url]
-
-    def group_shards(self, route: Route) -> dict[Shards, int]:
+    def group_shards(self, route: Route, min_version: int) -> dict[Shards, int]:
         """Cover all shards with few replicas, preferring responsive ones at this site.
 
         Return each group of shards with the version that its replica has loaded.
@@ -79,8 +89,8 @@ class Replicas:
             best = max(
                 replicas,
                 key=lambda replica: (
-                    not self._health.is_unreachable(replica.url),
-                    not self._is_lagging(replica.url),
+                    not self._health.is_down(replica.url),
+                    replica.version >= min_version,
                     replica.site == self._site,
                     len(remaining.intersection(replica.shards)),
                     replica.version,
@@ -88,96 +98,126 @@ class Replicas:
             )
             groups[tuple(sorted(remaining.intersection(best.shards)))] = best.version
             remaining.difference_update(best.shards)
+        # A failed replica that is in no group would otherwise never be probed.
+        self._health.probe_failed_nodes([replica.url for replica in route.replicas], "frames")
         return groups
 
-    def _list_urls(self, shards: Shards) -> list[str]:
-        replicas = [r for r in self._routes.get_route().replicas if set(shards) <= set(r.shards)]
-        local_urls = [replica.url for replica in replicas if replica.site == self._site]
-        urls = self._health.sort_urls(local_urls)
+    def _list_urls(self, request: ShardRequest, refusing_urls: set[str]) -> list[str]:
+        shards, query, health = set(request.shards), request.query, self._health
+        replicas = [r for r in self._routes.get_route().replicas if shards.issubset(r.shards)]
+        local_replicas = [replica for replica in replicas if replica.site == self._site]
+
+        def is_usable(replica: Replica) -> bool:
+            is_behind = replica.version < (query.version or query.min_version or 0)
+            return not (health.is_down(replica.url) or (is_behind and replica.url in refusing_urls))
+
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
-        if all(self._health.is_unreachable(url) or self._is_lagging(url) for url in urls):
-            urls = self._health.sort_urls(replica.url for replica in replicas)
-        return sorted(self._avoid_handshakes(urls), key=self._prober.is_unresponsive)
+        candidates = local_replicas if any(map(is_usable, local_replicas)) else replicas
+        return health.sort_urls([replica.url for replica in candidates], "frames")
 
-    def _avoid_handshakes(self, urls: list[str]) -> list[str]:
-        """Put connected replicas first. If `urls` prefers another, connect in the background."""
-        health = self._health
-        reordered = sorted(
-            urls,
-            key=lambda url: (
-                health.is_unreachable(url) or self._is_lagging(url),
-                not health.has_answered(url),
-                not health.has_answered(url) and url not in self._contacted_urls,
-            ),
-        )
-        if urls and health.has_answered(reordered[0]) and not health.has_answered(urls[0]):
-            self._prober.start_probe(urls[0])
-        self._contacted_urls.update(reordered[: 2 if self._prober.is_active else 1])
-        return reordered
+    async def _compare_backlogs(
+        self, urls: Sequence[str], header: bytes, timeout_seconds: float
+    ) -> tuple[str | None, float]:
+        """Return the one of `urls` with the shortest backlog, and that backlog; or (None, 0).
 
-    def _record_refusal(self, url: str, query: ScoreQuery, error: UnavailableError) -> None:
-        if isinstance(error, OverloadedError):
-            self._prober.start_probing()  # A request for the route would only add load.
-            return
-        version = query.version or query.min_version or 0
-        if type(error) is UnavailableError and any(
-            r.url == url and r.version < version for r in self._routes.get_route().replicas
-        ):
-            self._lagging_until[url] = time.monotonic() + _LAGGING_SECONDS
-        self._routes.request_refresh()
+        Raises OverloadedError if all are full, which spares them from receiving the part.
+        """
+        pending = {self._health.start_probe(url, "frames", header): url for url in urls}
+        backlogs: dict[str, float] = {}
+        full_count = 0
+        while pending and 0 not in backlogs.values():
+            done, _ = await asyncio.wait(
+                pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                break
+            for probe in done:
+                url, outcome = pending.pop(probe), probe.result()
+                if not isinstance(outcome, RefbankError):
+                    backlogs[url] = outcome
+                    # The other reply can save at most this backlog.
+                    timeout_seconds = _SECOND_REPLY_SECONDS + outcome / 8
+                elif isinstance(outcome, OverloadedError):
+                    full_count += 1
+                    if full_count == len(urls):
+                        raise OverloadedError(str(outcome))
+        return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
     async def send_request(
         self,
         request: ShardRequest,
+        options: CallOptions,
         send_to_url: Callable[[str], Awaitable[tuple[ScoreResult, ShardReply]]],
     ) -> ScoreResult:
-        """Return the first answer of a replica of `request.shards`.
+        """Return the first answer of a replica of `request.shards`."""
+        key, now = (options.priority, options.caller), time.monotonic()
+        is_overloaded = now < self._overloaded_until.get(key, 0.0)
+        try:
+            return await self._race_replicas(request, options, send_to_url, is_overloaded)
+        except OverloadedError:
+            now = time.monotonic()
+            current = {other: end for other, end in self._overloaded_until.items() if end > now}
+            self._overloaded_until = current | {key: now + _OVERLOAD_SECONDS}
+            raise
 
-        Once requests are slow or refused, patches go only to a node whose probe showed room.
-        """
+    async def _race_replicas(
+        self,
+        request: ShardRequest,
+        options: CallOptions,
+        send_to_url: Callable[[str], Awaitable[tuple[ScoreResult, ShardReply]]],
+        is_overloaded: bool,
+    ) -> ScoreResult:
+        health, estimate = self._health, self._estimates[options.priority]
         part_count = max(1.0, request.patch_count / PATCHES_PER_PART)
-        requested_at, late_count = time.monotonic(), 0
-        probed_url, backlog_seconds = None, 0.0
-        if self._prober.is_active:
-            urls = self._list_urls(request.shards)
-            probed_url, backlog_seconds = await self._prober.select_url(urls)
+        hedge_seconds = estimate.compute_hedge_seconds(options.priority, part_count)
+        requested_at, refusing_urls, running_urls = time.monotonic(), set[str](), set[str]()
+        urls, probed_url = self._list_urls(request, refusing_urls), None
+        attempt_count = 0
+
+        def encode_probe() -> bytes:
+            return dataclasses.replace(options, deadline=None).encode_extension(request.part_type)
+
+        if is_overloaded or estimate.probe_gain_seconds > 0:
+            healthy_urls = [url for url in urls[:2] if health.get_status(url) is Status.HEALTHY]
+            if is_overloaded or len(healthy_urls) == 2:
+                probed_url, backlog_seconds = await self._compare_backlogs(
+                    healthy_urls, encode_probe(), hedge_seconds
+                )
+                hedge_seconds += 1.5 * backlog_seconds
 
         def list_urls() -> list[str]:
-            if time.monotonic() - requested_at > _STALE_ROUTE_SECONDS:
+            if attempt_count == 0 and urls:
+                return sorted(urls, key=lambda url: url != probed_url)
+            if time.monotonic() - requested_at > OUTAGE_TIMEOUT_SECONDS:
                 self._routes.request_refresh()
-            return sorted(self._list_urls(request.shards), key=lambda url: url != probed_url)
+            return self._list_urls(request, refusing_urls)
 
         async def request_scores(url: str) -> ScoreResult:
+            nonlocal attempt_count
+            attempt_count += 1
             try:
-                if self._prober.is_active and url != probed_url:
-                    hedge_backlog_seconds = await self._prober.measure_backlog(url)
-                    if late_count:  # The late node's queue is probably as long.
-                        await asyncio.sleep(hedge_backlog_seconds)
+                if attempt_count > 1:
+                    outcome = await asyncio.shield(
+                        health.start_probe(url, "frames", encode_probe())
+                    )
+                    if isinstance(outcome, RefbankError):
+                        raise outcome
+                    if running_urls:  # The late node's queue is probably as long.
+                        await asyncio.sleep(outcome)
+                running_urls.add(url)
                 started_at = time.monotonic()
                 result, reply = await send_to_url(url)
             except UnavailableError as error:
-                self._record_refusal(url, request.query, error)
+                if not isinstance(error, OverloadedError):  # A refresh would only add load.
+                    refusing_urls.add(url)
+                    self._routes.request_refresh()
                 raise
-            self._health.record_utilization(url, reply.utilization)
-            latency_seconds = time.monotonic() - started_at
-            self._prober.record_answer(latency_seconds, reply.seconds)
-            seconds = latency_seconds / part_count
-            # Rises faster than it falls, so that hedging stops when every replica is slow.
-            step = 0.3 if seconds > self._part_seconds else 0.05
-            self._part_seconds += step * (seconds - self._part_seconds)
+            finally:
+                running_urls.discard(url)
+            health.record_utilization(url, reply.utilization)
+            estimate.record_answer(time.monotonic() - started_at, reply.seconds, part_count)
             return result
 
-        async def wait_until_late(url: str) -> None:
-            """If a hedge is late too, the cause is probably congestion, which more would deepen."""
-            nonlocal late_count
-            seconds = max(_MIN_HEDGE_SECONDS, 2.5 * self._part_seconds * part_count)
-            allowed_seconds = seconds * (4 if late_count else 1) + 1.5 * backlog_seconds
-            if not self._health.has_answered(url):
-                allowed_seconds += _HANDSHAKE_SECONDS
-            await asyncio.sleep(allowed_seconds)
-            if late_count:
-                self._part_seconds = max(self._part_seconds, min(seconds, _MAX_ASSUMED_SECONDS))
-            late_count += 1
-            self._prober.start_probing()
-
-        return await race_nodes(self._health, list_urls, request_scores, wait_until_late)
+        return await race_nodes(
+            health, "frames", list_urls, request_scores, hedge_seconds=hedge_seconds
+        )

@@ -17,31 +17,29 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, for
 from refbank.protocol.failover import retry_until_timeout
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
+from refbank.protocol.outages import OutageGuard
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
-from refbank.scoring.remote.preconnection import connect_to_replicas
-from refbank.scoring.remote.reachability import Reachability
 from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
-_ROUTE_URL_CHANGE_PROBABILITY = 0.1  # a partitioned endpoint can give a usable but stale route
 _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
 _MAX_RETRY_TOKENS = 10.0
-_RETRY_TOKENS_PER_ANSWER = 0.05
+_RETRY_TOKENS_PER_PART = 0.05  # for each answered one; the retry of a part costs 1
 
 
 class RemoteScorer:
     def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
-        self._connection, self._part_type, self._site = connection, part_type, site
+        self._connection, self._part_type = connection, part_type
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
         self._route: Route | None = None
         self._route_cluster_id: str | None = None
-        self._route_url: str | None = None  # reused until a failure, to save TLS handshakes
+        self._route_url: str | None = None  # asked first; None for a connected endpoint
         self._refresh_task: asyncio.Task[None] | None = None
         self._preparation: asyncio.Task[None] | None = None
         self._refreshed_at = -float("inf")
@@ -50,17 +48,11 @@ class RemoteScorer:
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
         self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
-        self.reachability = Reachability(self._list_node_urls, self._probe_node)
+        self.outage_guard = OutageGuard(connection.health, self._list_node_urls)
 
     def _list_node_urls(self) -> list[str]:
-        connection, replicas = self._connection, self._route.replicas if self._route else ()
-        urls = dict.fromkeys([*connection.endpoints, *(replica.url for replica in replicas)])
-        return sorted(urls, key=lambda url: url != connection.get_last_answering_url())
-
-    async def _probe_node(self, url: str) -> None:
-        await self._connection.transport.request_bytes(
-            url, "GET", "/health", timeout_seconds=DEFAULT_TIMEOUT_SECONDS
-        )
+        replicas = self._route.replicas if self._route else ()
+        return list(dict.fromkeys([*self._connection.endpoints, *(r.url for r in replicas)]))
 
     def raise_floor(self, version: int, digest: str) -> None:
         if self.floor is None or version > self.floor[0]:
@@ -80,7 +72,7 @@ class RemoteScorer:
             with contextlib.suppress(RefbankError, TimeoutError):
                 async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
                     await self._fetch_first_route()
-                    await connect_to_replicas(self._connection, self.get_route(), self._site)
+                    await self._fan_out.replicas.connect_to_replicas()
 
         if self._preparation is None or self._preparation.done():
             self._preparation = asyncio.create_task(prepare_scoring())
@@ -91,8 +83,7 @@ class RemoteScorer:
 
     async def close(self) -> None:
         await cancel_tasks([task for task in (self._refresh_task, self._preparation) if task])
-        await self.reachability.close()
-        await self._fan_out.close()
+        await self.outage_guard.close()
 
     async def _refresh_route(self) -> None:
         self._refreshed_at = time.monotonic()
@@ -100,15 +91,9 @@ class RemoteScorer:
         if self._route is not None and not self._route.has_quorum:
             # A node that is cut off cannot know of newer versions or a restore; another may.
             self._route_url = random.choice(connection.endpoints)
-        elif (
-            self._route_url is None
-            or connection.health.is_unreachable(self._route_url)
-            or random.random() < _ROUTE_URL_CHANGE_PROBABILITY
-        ):
-            self._route_url = connection.health.sort_urls(connection.endpoints)[0]
+        elif self._route_url is not None and connection.health.is_down(self._route_url):
+            self._route_url = None
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
-        if connection.health.is_unreachable(self._route_url):
-            self._route_url = connection.get_last_answering_url()
         self._route = msgspec.json.decode(body, type=Route)
         self._route_cluster_id = connection.cluster.cluster_id
         if self._route.has_quorum:
@@ -164,7 +149,6 @@ class RemoteScorer:
             headers, body = await self._connection.request_once(
                 "POST",
                 format_path(self._part_type, "scores"),
-                first_url=self._connection.get_last_answering_url(),
                 is_live_part=options.priority == "live",
                 headers=options.encode_headers(),
                 query=parameters,
@@ -181,6 +165,7 @@ class RemoteScorer:
         priority: Priority,
     ) -> ScoreResult:
         options = CallOptions(priority, time.monotonic() + timeout_seconds)
+        part_count = min(max(1.0, len(patches) / PATCHES_PER_PART), _MAX_RETRY_TOKENS)
 
         async def attempt_scoring() -> ScoreResult:
             if self.floor is None or query.version not in (None, self.floor[0]):
@@ -194,18 +179,17 @@ class RemoteScorer:
             that a sustained overload exhausts, since retries would then deepen it."""
             if priority == "background":
                 return True
-            part_count = max(1.0, len(patches) / PATCHES_PER_PART)
-            if elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count**2:
+            is_late = elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count
+            if is_late or self._retry_tokens < part_count:
                 return False
-            if part_count >= 2:
-                return True
-            if self._retry_tokens < 1:
-                return False
-            self._retry_tokens -= 1
+            self._retry_tokens -= part_count
             return True
 
-        result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
-        self._retry_tokens = min(self._retry_tokens + _RETRY_TOKENS_PER_ANSWER, _MAX_RETRY_TOKENS)
+        pacer = self._connection.transport.pacer
+        with pacer.enter_live() if priority == "live" else contextlib.nullcontext():
+            result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
+        earned_tokens = _RETRY_TOKENS_PER_PART * part_count
+        self._retry_tokens = min(self._retry_tokens + earned_tokens, _MAX_RETRY_TOKENS)
         return result
 
     async def score_patches(

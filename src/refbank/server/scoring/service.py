@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Sequence
 
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.call_options import CallOptions
-from refbank.protocol.failover import NodeHealth
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
+from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
@@ -84,7 +84,7 @@ class ScoringService:
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.executor = placement, executor
         self.statistics = ScoringStatistics()
-        self._health = NodeHealth()
+        self._health = NodeHealth(transport)
         self._fan_outs: dict[str, FanOut] = {}
 
     async def find_route(self, name: str) -> Route:

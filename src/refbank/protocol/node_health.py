@@ -1,0 +1,214 @@
+"""The one table of what a client or a gateway knows about each node, and the probes that fill it.
+
+A node that has failed gets probes instead of requests until it answers (journal/node-health.md).
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import enum
+import math
+import random
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+from refbank.concurrency import cancel_tasks
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply
+from refbank.protocol.transport import CONNECT_TIMEOUT_SECONDS, NodeUnreachableError, Transport
+
+Channel = Literal["http", "frames"]  # each has its own connections to a node
+Probe = asyncio.Task[float | RefbankError]  # the node's backlog in seconds, or why it has none
+
+PROBE_INTERVAL_SECONDS = 0.3  # while a request is unanswered
+SILENCE_TIMEOUT_SECONDS = 0.7  # of a probe; it may need a handshake over a WAN
+OUTAGE_TIMEOUT_SECONDS = 2.0  # without an answer from any node
+_MAX_RETRY_SECONDS = 10.0  # between the probes of a node that keeps failing
+_UTILIZATION_LIFETIME_SECONDS = 5.0
+# A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
+_UNCONNECTED_WEIGHT = 0.01
+
+
+class Status(enum.IntEnum):
+    HEALTHY = 0
+    SUSPECT = 1  # It has refused a request, or another node has overtaken it.
+    DOWN = 2  # It has lost a connection, or left a probe unanswered.
+
+
+@dataclass
+class NodeState:
+    """Times are those of `time.monotonic`. No I/O."""
+
+    failure: Status = Status.HEALTHY  # the last outcome
+    failing_since: float = math.inf
+    retry_at: float = math.inf
+    awaited_since: float = math.inf  # the start of the oldest probe since the last answer
+    answered_at: float = -math.inf  # also with a refusal
+    utilization: float = 0.0
+    measured_at: float = -math.inf
+    is_connected: dict[Channel, bool] = field(default_factory=dict)  # False during the handshake
+
+    def get_status(self, now: float) -> Status:
+        return Status.DOWN if now - self.awaited_since > SILENCE_TIMEOUT_SECONDS else self.failure
+
+    def record_failure(self, status: Status, now: float) -> None:
+        """The next probe waits about as long as the node has been failing."""
+        self.failure, self.failing_since = status, min(self.failing_since, now)
+        seconds = min(SILENCE_TIMEOUT_SECONDS + now - self.failing_since, _MAX_RETRY_SECONDS)
+        self.retry_at = now + seconds * random.uniform(0.5, 1.0)
+
+    def record_outcome(self, channel: Channel, error: RefbankError | None, now: float) -> None:
+        """An overload is no failure: a node refuses each caller and priority separately."""
+        self.awaited_since = math.inf
+        if type(error) is not NodeUnreachableError:
+            self.answered_at, self.is_connected[channel] = now, True
+        if isinstance(error, NodeUnreachableError):
+            self.is_connected.clear()
+            self.record_failure(Status.DOWN, now)
+        elif isinstance(error, UnavailableError) and not isinstance(error, OverloadedError):
+            self.record_failure(Status.SUSPECT, now)
+        else:
+            self.failure, self.failing_since, self.retry_at = Status.HEALTHY, math.inf, math.inf
+
+    def compute_weight(self, channel: Channel, now: float) -> float:
+        """Return the node's relative chance to be chosen among those of its status."""
+        is_recent = now - self.measured_at < _UTILIZATION_LIFETIME_SECONDS
+        weight = max(1.0 - (self.utilization if is_recent else 0.3), 0.1) ** 3
+        return weight if self.is_connected.get(channel) else weight * _UNCONNECTED_WEIGHT
+
+
+class NodeHealth:
+    """Use it from the event loop of `transport`, and `close` it there."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
+        self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
+        self.answered_at = -math.inf  # of any node
+
+    async def close(self) -> None:
+        await cancel_tasks(list(self._probes.values()))
+
+    def get_status(self, url: str) -> Status:
+        return self._nodes[url].get_status(time.monotonic())
+
+    def is_down(self, url: str) -> bool:
+        return self.get_status(url) is Status.DOWN
+
+    def is_connected(self, url: str, channel: Channel) -> bool:
+        return self._nodes[url].is_connected.get(channel, False)
+
+    @contextlib.contextmanager
+    def track_request(self, url: str, channel: Channel) -> Iterator[None]:
+        node = self._nodes[url]
+        node.is_connected.setdefault(channel, False)
+        try:
+            yield
+        except RefbankError as error:
+            node.record_outcome(channel, error, time.monotonic())
+            raise
+        else:
+            node.record_outcome(channel, None, time.monotonic())
+        finally:
+            self.answered_at = max(self.answered_at, node.answered_at)
+
+    def record_lost_race(self, url: str) -> None:
+        node = self._nodes[url]
+        node.record_failure(max(node.failure, Status.SUSPECT), time.monotonic())
+
+    def record_utilization(self, url: str, utilization: float) -> None:
+        node = self._nodes[url]
+        node.utilization, node.measured_at = utilization, time.monotonic()
+
+    def probe_failed_nodes(self, urls: Iterable[str], channel: Channel) -> None:
+        for url in urls:
+            if time.monotonic() > self._nodes[url].retry_at:
+                self.start_probe(url, channel)
+
+    def sort_urls(self, urls: Collection[str], channel: Channel) -> list[str]:
+        """Order nodes by status, then connected first, then at random by weight.
+
+        It probes the failed nodes that are due, and connects to one that the draw has preferred.
+        """
+        self.probe_failed_nodes(urls, channel)
+        now, keys = time.monotonic(), {}
+        for url in urls:
+            node = self._nodes[url]
+            handshake_rank = (True, False, None).index(node.is_connected.get(channel))
+            draw = random.expovariate(node.compute_weight(channel, now))
+            keys[url] = (node.get_status(now), handshake_rank, draw)
+        ordered = sorted(keys, key=keys.__getitem__)
+        if ordered and self.is_connected(ordered[0], channel):
+            drawn_url = min(keys, key=lambda url: (keys[url][0], keys[url][2]))
+            if drawn_url != ordered[0]:
+                self.start_probe(drawn_url, channel)
+        return ordered
+
+    async def _request_backlog(self, url: str, channel: Channel, header: bytes) -> float:
+        if channel == "http":
+            await self._transport.request_bytes(
+                url, "GET", "/health", timeout_seconds=CONNECT_TIMEOUT_SECONDS
+            )
+            return 0.0
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                frame = await self._transport.exchange_frames(url, SHARD_SCORES_PATH, header, ())
+            reply = msgspec.json.decode(frame.header, type=ProbeReply)
+        except TimeoutError:
+            raise NodeUnreachableError(f"{url} did not answer a probe") from None
+        except msgspec.DecodeError:  # The request that follows gets the node's reason.
+            return 0.0
+        if reply.is_full:
+            raise OverloadedError(f"the scoring queue of {url} is full")
+        return reply.backlog_seconds
+
+    async def _run_probe(self, url: str, channel: Channel, header: bytes) -> float | RefbankError:
+        try:
+            with self.track_request(url, channel):
+                return await self._request_backlog(url, channel, header)
+        except RefbankError as error:
+            return error
+        finally:
+            del self._probes[url, channel, header]
+
+    def start_probe(self, url: str, channel: Channel, header: bytes = b"") -> Probe:
+        """Return the probe, which concurrent callers share. None of them may cancel it."""
+        if (key := (url, channel, header)) not in self._probes:
+            node = self._nodes[url]
+            node.awaited_since = min(node.awaited_since, time.monotonic())
+            self._probes[key] = asyncio.create_task(self._run_probe(*key))
+        return self._probes[key]
+
+    async def wait_until_silent(self, url: str, channel: Channel, timeout_seconds: float) -> None:
+        """Return once a probe of `url` fails or is unanswered. A busy node still answers."""
+        started_at = time.monotonic()
+        while True:
+            done, _ = await asyncio.wait([self.start_probe(url, channel)], timeout=timeout_seconds)
+            outcome = done.pop().result() if done else UnavailableError()
+            if isinstance(outcome, UnavailableError) and not isinstance(outcome, OverloadedError):
+                return
+            seconds = PROBE_INTERVAL_SECONDS + time.monotonic() - started_at
+            await asyncio.sleep(min(seconds, CONNECT_TIMEOUT_SECONDS))
+
+    def select_last_answering_url(self, urls: Iterable[str]) -> str:
+        return max(urls, key=lambda url: self._nodes[url].answered_at)
+
+    async def wait_for_answer(self, urls: Iterable[str], since: float, seconds: float) -> bool:
+        """Probe `urls`. Return whether any node answers anything within `seconds` of `since`."""
+        pending = {
+            self.start_probe(url, "frames" if self.is_connected(url, "frames") else "http")
+            for url in urls
+        }
+        while self.answered_at < since:
+            if not pending or (remaining_seconds := since + seconds - time.monotonic()) <= 0:
+                return False
+            _, pending = await asyncio.wait(
+                pending, timeout=remaining_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+        return True

@@ -133,13 +133,13 @@ def test_each_version_gets_the_exact_threshold_from_few_rescored_patches(
 ):
     parts = line.sample_parts(399)
     station.calibrate_threshold(parts)
-    patch_counts, score_patches = [], PartTypeClient.score_patches
+    patch_counts, score_patches = [], PartTypeClient.score_background_patches
 
     def count_patches(bank, patches, *arguments):
         patch_counts.append(len(patches))
         return score_patches(bank, patches, *arguments)
 
-    monkeypatch.setattr(PartTypeClient, "score_patches", count_patches)
+    monkeypatch.setattr(PartTypeClient, "score_background_patches", count_patches)
     # Rows are added, then evicted: the threshold falls, then rises.
     for count, offset in [(5, 0), (500, 0), (500, 1.5), (500, 3)]:
         version = line.publish_vectors(line.sample_patches(count, offset))
@@ -158,14 +158,14 @@ def test_a_blocked_sync_and_recalibration_do_not_block_inspection(line, station,
     part = np.tile(rows, (2, 1))
     station.add_approved_patches(line.sample_patches(10))
     blocked, released = threading.Semaphore(0), threading.Event()
-    score_patches = PartTypeClient.score_patches
+    score_patches = PartTypeClient.score_background_patches
 
     def block_scoring(*arguments):
         blocked.release()
         assert released.wait(120)
         return score_patches(*arguments)
 
-    monkeypatch.setattr(PartTypeClient, "score_patches", block_scoring)
+    monkeypatch.setattr(PartTypeClient, "score_background_patches", block_scoring)
     with ThreadPoolExecutor() as threads:
         sync = threads.submit(station.sync_contributions)
         station.inspect_part(part)

@@ -21,7 +21,7 @@ from refbank.replication.subscriber import Subscriber
 from refbank.replication.threads import create_low_priority_executor
 from refbank.scoring.scorer import check_extractor
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
-from refbank.vectors import VectorIds, Vectors, reshape_to_rows
+from refbank.vectors import VectorIds, Vectors, convert_to_rows, reshape_to_rows
 
 T = TypeVar("T")
 
@@ -136,6 +136,7 @@ class LocalScorer:
         excluded_ids: VectorIds | None,
         options: CallOptions,
     ) -> ScoreResult:
+        patches = convert_to_rows(patches, name="patches")
         check_extractor(self.part_type, query.extractor_id)
         reshape_to_rows(patches, self.part_type.dimension, name="patches, as rows,")
         manifest, indexes = self._select_version(query)

@@ -15,7 +15,7 @@ from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.scorer import BankScorer
-from refbank.vectors import VectorIds, Vectors, convert_to_rows
+from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 # Background requests are as small as two parts, so that a live part never queues for long.
 REQUEST_PATCH_COUNT = 1600
@@ -86,7 +86,7 @@ class PartTypeClient:
             timeout_seconds=self.timeout_seconds,
         )
 
-    def score_live_patches(
+    def score_patches(
         self,
         patches: ArrayLike,
         *,
@@ -103,14 +103,14 @@ class PartTypeClient:
             threshold=threshold,
             extractor_id=self.extractor_id,
         )
-        rows = convert_to_rows(patches, name="patches")
+        rows = reshape_to_rows(patches, name="patches")  # The scorer checks the values, once.
         options = CallOptions(priority, time.monotonic() + self.timeout_seconds)
         return self.scorer.score_patches(rows, query, excluded_ids, options)
 
-    def score_patches(
+    def score_background_patches(
         self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None
     ) -> ScoreResult:
         """Score in the background: under overload, yield to live parts until the timeout."""
-        return self.score_live_patches(
+        return self.score_patches(
             patches, version=version, excluded_ids=excluded_ids, priority="background"
         )

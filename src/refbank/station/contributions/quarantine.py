@@ -32,7 +32,9 @@ def measure_novelties(
         for start in range(0, len(vectors), REQUEST_PATCH_COUNT):
             indices = np.arange(start, min(start + REQUEST_PATCH_COUNT, len(vectors)))
             excluded_ids = None if first_id is None else first_id + indices
-            novelties[indices] = bank.score_patches(vectors[indices], None, excluded_ids).distances
+            novelties[indices] = bank.score_background_patches(
+                vectors[indices], None, excluded_ids
+            ).distances
     return novelties
 
 

@@ -71,14 +71,16 @@ def _find_nearest_rows(
     bank: PartTypeClient, patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
     """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
-    first = bank.score_patches(patches)
+    first = bank.score_background_patches(patches)
     fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
     is_near = first.distances < NOVEL_DISTANCE * threshold
     if is_near.any():
-        second = bank.score_patches(patches[is_near], first.version, first.vector_ids[is_near])
+        second = bank.score_background_patches(
+            patches[is_near], first.version, first.vector_ids[is_near]
+        )
         excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
         try:
-            third = bank.score_patches(patches[is_near], first.version, excluded_ids)
+            third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
         except InvalidInputError:  # A node of release 0.1.0 excludes only one row.
             third = second
         second_ids[is_near] = second.vector_ids

@@ -64,7 +64,7 @@ class Threshold:
         if version == calibration.version:
             return calibration.threshold
         if (bound := self.bounds.get(version)) is None:
-            result = bank.score_live_patches(self.sample, version=version, priority=priority)
+            result = bank.score_patches(self.sample, version=version, priority=priority)
             scores = result.distances.reshape(len(self.sample), -1).max(axis=1)
             rank = compute_threshold_rank(
                 calibration.part_count,

@@ -145,7 +145,7 @@ class HeldOutParts:
             if stopping.is_set():
                 raise UnavailableError("the Station was closed during the calibration")
             batch = indices[start : start + REQUEST_PATCH_COUNT]
-            result = bank.score_patches(self._patches[batch], version)
+            result = bank.score_background_patches(self._patches[batch], version)
             self._bounds[batch], self._vector_ids[batch] = result.distances, result.vector_ids
 
     def _find_outliers(self) -> list[int]:
@@ -165,7 +165,7 @@ class HeldOutParts:
 
     def compute_calibration(self, bank: PartTypeClient, stopping: threading.Event) -> Calibration:
         """Calibrate on the version that a live part would be scored on now."""
-        probe = bank.score_patches(self._patches[:1])
+        probe = bank.score_background_patches(self._patches[:1])
         self._invalidate_bounds(bank, probe.version)
         self._bounds_version = (probe.version, probe.digest)
         is_pending = np.ones(len(self._bounds), np.bool_)  # The bound may not be exact.

@@ -48,12 +48,10 @@ def _score_above_threshold(
     The lowest recent threshold stands in for it. If that was too high, the search is repeated.
     """
     assumed = min([threshold.calibration.threshold, *threshold.bounds.values()])
-    result = bank.limit_timeout(options).score_live_patches(
-        part, top_count=top_count, threshold=assumed
-    )
+    result = bank.limit_timeout(options).score_patches(part, top_count=top_count, threshold=assumed)
     value = threshold.compute_value(bank.limit_timeout(options), result.version)
     if value < assumed:
-        return bank.limit_timeout(options).score_live_patches(
+        return bank.limit_timeout(options).score_patches(
             part, version=result.version, top_count=top_count, threshold=value
         )
     return result.finalize(None, value)
@@ -123,7 +121,7 @@ class Inspector:
         if above_threshold_only and threshold is not None:
             result = _score_above_threshold(bank, part, top_count, threshold, options)
         else:
-            result = bank.limit_timeout(options).score_live_patches(part, top_count=top_count)
+            result = bank.limit_timeout(options).score_patches(part, top_count=top_count)
             if np.isnan(result.distances).all():  # Only the threshold mode reads that as a pass.
                 raise UnavailableError(f"version={result.version} was answered without a distance")
         if path == "cluster":
@@ -201,7 +199,9 @@ class Inspector:
         bank = dataclasses.replace(self.bank, scorer=scorer, extractor_id=extractor_id)
         if manifest.row_count > 0:
             with contextlib.suppress(UnavailableError):  # After a timeout, a verdict does this.
-                bank.score_patches(np.zeros((1, manifest.dimension), np.float32), manifest.version)
+                bank.score_background_patches(
+                    np.zeros((1, manifest.dimension), np.float32), manifest.version
+                )
                 if (threshold := self.calibrator.threshold) is not None:
                     value = threshold.compute_value(bank, manifest.version, "background")
                     version = manifest.version, manifest.digest

@@ -59,7 +59,7 @@ def wait_until_ready(
             if paths.mode == "local" and not paths.has_usable_replica():
                 raise UnavailableError(status.describe_lag(version))
             patch = np.zeros((1, get_dimension(seconds)), np.float32)
-            dataclasses.replace(bank, timeout_seconds=seconds).score_live_patches(patch)
+            dataclasses.replace(bank, timeout_seconds=seconds).score_patches(patch)
             return
         except (UnavailableError, NotFoundError) as error:
             if time.monotonic() >= deadline:

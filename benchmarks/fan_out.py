@@ -40,9 +40,9 @@ def count_sent_bytes():
         record_size(options.get("chunks") or ())
         return open_response(self, *arguments, **options)
 
-    async def exchange_counted_frames(self, url, path, header, body):
+    async def exchange_counted_frames(self, url, path, header, body, *options):
         record_size(body)
-        return await exchange_frames(self, url, path, header, body)
+        return await exchange_frames(self, url, path, header, body, *options)
 
     Transport.open_response = open_counted_response
     Transport.exchange_frames = exchange_counted_frames

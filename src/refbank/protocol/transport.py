@@ -304,7 +304,7 @@ class Transport:
         return PooledStream(FrameStream(response.connection.transport), response)
 
     async def exchange_frames(
-        self, url: str, path: str, header: bytes, body: Chunks, *, is_paced: bool = False
+        self, url: str, path: str, header: bytes, body: Chunks, is_paced: bool = False
     ) -> Frame:
         """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
         key = (None if self._guard is None else self._guard.cluster_id, url + path)

@@ -41,7 +41,7 @@ async def request_shard_scores(
     body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
     header = msgspec.json.encode(request) + options.encode_extension()
     is_paced = options.priority == "background"
-    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body, is_paced=is_paced)
+    frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body, is_paced)
     reply = msgspec.json.decode(frame.header, type=ShardReply)
     if reply.error is not None:
         # Only a gateway names a caller, and it sends its own credential.

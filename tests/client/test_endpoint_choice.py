@@ -27,12 +27,13 @@ ROUTE = Route(part_type=PART_TYPE, version=1, digest="d", replicas=(REPLICA,))
 RESULT = ScoreResult(1, "d", np.ones(1), np.zeros(1, np.int64))
 
 
-def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable():
-    requested_urls = []
+def test_part_goes_to_a_connected_endpoint_if_no_replica_is_reachable():
+    requested_urls, methods = [], []
 
     @contextlib.asynccontextmanager
     async def open_response(url, method, path, **_):
         requested_urls.append(url)
+        methods.append(method)
         body = msgspec.json.encode(ROUTE) if method == "GET" else RESULT.encode_body()
         yield SimpleNamespace(headers=RESULT.encode_headers(), read=AsyncMock(return_value=body))
 
@@ -44,8 +45,8 @@ def test_part_goes_to_the_endpoint_that_last_answered_if_no_replica_is_reachable
         return await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 30, None)
 
     assert asyncio.run(score_part()).distances.tolist() == [1.0]
-    route_url, gateway_url = requested_urls[:2]
-    assert gateway_url == route_url
+    gateway_index = methods.index("POST")
+    assert requested_urls[gateway_index] in requested_urls[:gateway_index]
 
 
 def test_unused_endpoint_is_asked_while_the_route_of_the_used_one_lacks_a_shard(monkeypatch):

@@ -77,6 +77,6 @@ def test_overload_is_not_spread_to_every_replica(run_race):
 
 def test_connected_node_is_preferred_until_it_is_saturated():
     used, unused = NodeState(measured_at=0.0, is_connected={"frames": True}), NodeState()
-    assert used.compute_weight("frames", 1.0) > 100 * unused.compute_weight("frames", 1.0)
+    assert used.compute_weight("frames", 3, 1.0) > 100 * unused.compute_weight("frames", 3, 1.0)
     used.utilization = 1.0
-    assert used.compute_weight("frames", 1.0) < unused.compute_weight("frames", 1.0)
+    assert used.compute_weight("frames", 3, 1.0) < unused.compute_weight("frames", 3, 1.0)

@@ -118,14 +118,14 @@ def test_a_defect_fails_while_any_patch_does_and_is_scored_once(scene, station, 
     scene.submit_vectors(station, defect[:8])
     monkeypatch.setattr(KnownDefects, "check_newest_version", lambda *_: None)
     assert station.inspect_part(scene.normal).outcome == "pass"
-    score_patches, versions = PartTypeClient.score_live_patches, []
+    score_patches, versions = PartTypeClient.score_patches, []
 
     def record_version(bank, patches, **options):
         if options.get("priority") != "background":
             versions.append(options.get("version"))
         return score_patches(bank, patches, **options)
 
-    monkeypatch.setattr(PartTypeClient, "score_live_patches", record_version)
+    monkeypatch.setattr(PartTypeClient, "score_patches", record_version)
     assert station.inspect_part(scene.normal).outcome == "pass"
     assert versions == [None]
 

@@ -32,7 +32,7 @@ OUTAGE_TIMEOUT_SECONDS = 2.0  # without an answer from any node
 _MAX_RETRY_SECONDS = 10.0  # between the probes of a node that keeps failing
 _UTILIZATION_LIFETIME_SECONDS = 5.0
 # A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
-_UNCONNECTED_WEIGHT = 0.01
+_UNCONNECTED_WEIGHT = 0.05  # of all such nodes together
 
 
 class Status(enum.IntEnum):
@@ -76,11 +76,13 @@ class NodeState:
         else:
             self.failure, self.failing_since, self.retry_at = Status.HEALTHY, math.inf, math.inf
 
-    def compute_weight(self, channel: Channel, now: float) -> float:
+    def compute_weight(self, channel: Channel, unconnected_count: int, now: float) -> float:
         """Return the node's relative chance to be chosen among those of its status."""
         is_recent = now - self.measured_at < _UTILIZATION_LIFETIME_SECONDS
         weight = max(1.0 - (self.utilization if is_recent else 0.3), 0.1) ** 3
-        return weight if self.is_connected.get(channel) else weight * _UNCONNECTED_WEIGHT
+        if self.is_connected.get(channel):
+            return weight
+        return weight * _UNCONNECTED_WEIGHT / unconnected_count
 
 
 class NodeHealth:
@@ -138,10 +140,11 @@ class NodeHealth:
         """
         self.probe_failed_nodes(urls, channel)
         now, keys = time.monotonic(), {}
+        unconnected_count = sum(not self.is_connected(url, channel) for url in urls)
         for url in urls:
             node = self._nodes[url]
             handshake_rank = (True, False, None).index(node.is_connected.get(channel))
-            draw = random.expovariate(node.compute_weight(channel, now))
+            draw = random.expovariate(node.compute_weight(channel, unconnected_count, now))
             keys[url] = (node.get_status(now), handshake_rank, draw)
         ordered = sorted(keys, key=keys.__getitem__)
         if ordered and self.is_connected(ordered[0], channel):

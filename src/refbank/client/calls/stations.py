@@ -65,8 +65,8 @@ class StationCalls(LedgerCalls):
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> SignedHead:
         """Return the newest head that some node knows. Needs no quorum."""
-        path, url = format_path(part_type, "signed-head"), self._connection.get_last_answering_url()
-        return await self._request("GET", path, SignedHead, timeout_seconds, first_url=url)
+        path = format_path(part_type, "signed-head")
+        return await self._request("GET", path, SignedHead, timeout_seconds)
 
     async def check_signed_head(
         self, part_type: str, head: SignedHead, *, timeout_seconds: float = TIMEOUT

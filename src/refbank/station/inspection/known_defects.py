@@ -163,7 +163,7 @@ class KnownDefects:
         scores = self._scores.get(version[1], {})
         if missing := [defect for defect in defects.values() if defect.digest not in scores]:
             samples = [defect.get_sample() for defect in missing]
-            result = bank.score_live_patches(
+            result = bank.score_patches(
                 np.concatenate(samples), version=version[0], priority=priority
             )
             starts: NDArray[np.intp] = np.cumsum([0, *map(len, samples[:-1])])
@@ -184,7 +184,7 @@ class KnownDefects:
             if score.lower_bound > threshold:
                 continue
             if score.exact_score is None and (stored := self._files.read_defect(defect_id)):
-                result = bank.score_live_patches(
+                result = bank.score_patches(
                     stored[1], version=version[0], top_count=1, priority=priority
                 )
                 score.exact_score = float(np.nanmax(result.distances))
@@ -244,7 +244,7 @@ class KnownDefects:
         if threshold is None or not defects:
             return
         try:
-            probe = bank.score_patches(next(iter(defects.values())).get_sample()[:1])
+            probe = bank.score_background_patches(next(iter(defects.values())).get_sample()[:1])
             version = probe.version, probe.digest
             value = threshold.compute_value(bank, probe.version, "background")
             self._check_version(bank, version, value, "background")

@@ -280,6 +280,7 @@ PARAMETER_DESCRIPTIONS = {
     "skip_review": "Acknowledge without screening. Administrators only.",
     "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
     "or a recovery has lost. If it is valid, the upload is not screened again.",
+    "since": "Only the contributions that were acknowledged at this time or later.",
     "after_vector_id": "The first_vector_id of the previous page's last record.",
 }
 ERROR_TYPES = (

@@ -4,6 +4,7 @@ import pytest
 from refbank.banks.store import PartTypeStore
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.packs import decode_digests
 
 
 @pytest.fixture
@@ -38,19 +39,22 @@ def test_queries_after_reopening(publisher, contributions):
     assert [history.trace_vector(i) for i in (-1, 70, 2**63 - 1)] == [None] * 3
 
     assert list_ids(history.list_contributions(10, None, 10, 3)) == ["c2", "c3", "c4"]
+    assert list_ids(history.list_contributions(10, None, -1, 2, since=1004.0)) == ["c4", "c5"]
+    assert list_ids(history.list_station_changes("s1", 2, ["c5", "c6"])) == ["c1", "c5"]
     earlier = history.list_contributions(2, "s1", -1, 100)
     assert list_ids(earlier) == ["c1", "c3", "c5"] and earlier[0].retraction is None
     stations = [msgspec.structs.astuple(station) for station in history.list_stations()]
     assert stations == [("s0", 4, 6, 1006.0), ("s1", 3, 5, 1005.0)]
     head = publisher.head
     expected = {head.digest, head.ledger, head.row_changes, contributions[6].blob}
-    assert set(history.list_permanent_blobs(2)) == expected
+    ((version, permanent),) = history.iterate_permanent_blobs(2)
+    assert (version, set(decode_digests(permanent))) == (10, expected)
 
 
 def test_an_empty_history_answers_every_query(publisher):
     history = publisher.store.history
     assert history.get_head() is history.trace_vector(0) is history.get_contribution("c") is None
-    assert history.list_stations() == history.list_permanent_blobs() == []
+    assert history.list_stations() == list(history.iterate_permanent_blobs()) == []
     assert history.list_contributions(1, None, -1, 10) == history.list_manifest_digests(3) == []
 
 

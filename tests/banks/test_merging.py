@@ -16,6 +16,7 @@ from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.search import search_indexes
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.packs import decode_digests
 
 
 def compute_distance_matrix(first, second):
@@ -63,7 +64,8 @@ def test_old_versions_export_after_their_recomputable_blobs_are_deleted(publishe
         np.sort(np.concatenate([load_shard(store.blobs, s).index.get_row_ids() for s in m.shards]))
         for m in manifests
     ]
-    for digest in set(store.blobs.list_digests()) - set(store.history.list_permanent_blobs()):
+    ((_, permanent),) = store.history.iterate_permanent_blobs()
+    for digest in set(store.blobs.list_digests()) - set(decode_digests(permanent)):
         store.blobs.delete(digest)
     for manifest, row_ids in zip(manifests, expected, strict=True):
         np.testing.assert_array_equal(read_row_ids(store, manifest), row_ids)
@@ -238,7 +240,7 @@ def test_state_of_another_bank_is_refused(publisher):
         )
     with pytest.raises(ConflictError, match="twice"):
         publisher.build_draft([contribution], base=first)
-    with pytest.raises(ConflictError, match="matches 0 ledger entries"):
+    with pytest.raises(ConflictError, match="is not in the ledger"):
         publisher.build_draft(retracted=late)
 
 

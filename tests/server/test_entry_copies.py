@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
+import numpy as np
 import pytest
 
 from refbank.banks.history import create_table
@@ -44,11 +45,12 @@ def test_entry_counts_as_published_only_from_its_own_version_on():
     contribution, retraction = create_contribution("c"), create_retraction("c")
     entries = [contribution, retraction, create_contribution("other")]
     table = create_table([LedgerEntry(contribution=contribution, first_vector_id=0)], 2)
-    assert exclude_published(entries, table, 1) == entries
-    assert exclude_published(entries, table, 9) == entries[1:]
+    history = SimpleNamespace(get_table=lambda: table, find_indices=lambda _: np.array([0, 0, -1]))
+    assert exclude_published(entries, history, 1) == entries
+    assert exclude_published(entries, history, 9) == entries[1:]
     table["retracted_version"] = 4
-    assert exclude_published(entries, table, 3) == entries[1:]
-    assert exclude_published(entries, table, 4) == entries[2:]
+    assert exclude_published(entries, history, 3) == entries[1:]
+    assert exclude_published(entries, history, 4) == entries[2:]
     assert exclude_pending(entries, Tail((contribution,))) == entries[1:]
 
 

@@ -11,6 +11,8 @@ from refbank.errors import HeldForReviewError
 from refbank.protocol.ledger import ContributionQuery, compute_contribution_id
 from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
+from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.review import screening
 from refbank.server.review.screening_rule import ScreeningState
 from refbank.vectors import compute_vectors_digest
 
@@ -84,3 +86,31 @@ def test_a_signed_resend_neither_approves_its_station_nor_resets_its_sum(nodes, 
         assert (await node.read_record(key)).value == msgspec.json.encode(state)
 
     asyncio.run(resend_and_read_state())
+
+
+async def test_a_long_history_is_sampled_and_its_reference_reused_until_a_retraction(
+    nodes, create_rows, monkeypatch
+):
+    monkeypatch.setattr(screening, "_NEWEST_COUNT", 1)
+    node, screen, receipts = nodes[0], nodes[0].archive.screen, []
+
+    async def publish_rows(row_count):
+        query = ContributionQuery(station_id="s", sequence=len(receipts), skip_review=True)
+        rows = create_rows(row_count, len(receipts))
+        receipts.append(await node.ingest.submit_contribution(query, rows))
+        await node.publish_version()
+        return await screen._update_snapshot(with_tail=False)
+
+    for row_count in (300, 700):
+        await publish_rows(row_count)
+    snapshot = await publish_rows(100)
+    assert (len(snapshot.accepted.table), snapshot.accepted.older_row_count) == (1, 1000)
+    assert await publish_rows(5) is snapshot
+    await node.retract_contribution(receipts[0])
+    accepted = (await publish_rows(1)).accepted
+    assert (accepted.older_row_count, accepted.older_sample["first_vector_id"].min()) == (805, 300)
+    upload = Upload(
+        part_type="p", station_id="other", sequence=1, digest="a", row_count=200, residual_radius=0
+    )
+    assert await screen.find_hold_reason(upload, create_rows(200, 9)) is None
+    assert "unlike" in await screen.find_hold_reason(upload, 1000 * create_rows(200, 9))

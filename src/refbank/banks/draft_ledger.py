@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 from refbank.banks.contributions import ContributionTable
-from refbank.banks.history import find_retracted_indices
 from refbank.banks.store import PartTypeStore
+from refbank.banks.tables import RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
@@ -69,28 +69,49 @@ class DraftLedger:
             self._new_entries.append(entry)
             self.vector_count += contribution.receipt.row_count
         # The history can be ahead of `parent` if another node has committed meanwhile.
-        committed = store.history.get_table()[
-            : self.parent.contribution_count if self.parent else 0
-        ]
-        added, _ = store.history.create_extension(
-            [*self._inherited.entries, *self._new_entries], version
-        )
-        self.table = table = np.concatenate([committed, added])
-        keys, retracted_versions = table["id_key"], table["retracted_version"]
-        if np.count_nonzero(np.isin(keys, added["id_key"])) > len(np.unique(added["id_key"])):
+        history, entries = store.history, [*self._inherited.entries, *self._new_entries]
+        committed_count = self.parent.contribution_count if self.parent else 0
+        self.committed = history.get_table()[:committed_count]  # a view, which is never copied
+        self.added, _ = history.create_extension(entries, version)
+        added_ids = [entry.contribution.receipt.contribution_id for entry in entries]
+        indices = history.find_indices(added_ids)
+        if len(set(added_ids)) < len(added_ids) or (indices[indices >= 0] < committed_count).any():
             raise ConflictError(f"version={version} would list a contribution_id twice")
-        retracted_versions[retracted_versions > (self.parent.version if self.parent else 0)] = 0
-        retracted_versions[find_retracted_indices(keys, self._inherited.retractions)] = version
 
-        self.earlier_retracted = table[retracted_versions > 0]
+        def find_indices(items: Sequence[Retraction]) -> list[int]:
+            contribution_ids = [item.contribution_id for item in items]
+            return history.find_draft_indices(contribution_ids, committed_count, self.added)
+
+        # The indices of this mask, and of all below, count `committed` and then `added`.
+        self.is_retracted = np.zeros(committed_count + len(self.added), bool)
+        if history.retracted_version and self.parent is not None:
+            versions = self.committed["retracted_version"]
+            self.is_retracted[:committed_count] = (versions > 0) & (versions <= self.parent.version)
+        self.is_retracted[find_indices(self._inherited.retractions)] = True
         new: dict[int, Retraction] = {}  # the first retraction of a contribution stands
-        for index, item in zip(find_retracted_indices(keys, retractions), retractions, strict=True):
-            if not retracted_versions[index]:
-                retracted_versions[index], new[index] = version, item
+        for index, item in zip(find_indices(retractions), retractions, strict=True):
+            if not self.is_retracted[index]:
+                self.is_retracted[index], new[index] = True, item
         self._new_retractions = tuple(new.values())
-        self.new_retracted_ids = list_vector_ids(table[sorted(new)])
-        is_new = table["first_vector_id"] >= self.first_new_id
-        self.new_live_ids = list_vector_ids(table[is_new & (retracted_versions == 0)])
+        self._new_retracted_indices = np.array(sorted(new), np.int64)
+        self.new_retracted_ids = self._list_vector_ids(self._new_retracted_indices)
+        is_new = self.added["first_vector_id"] >= self.first_new_id
+        is_new_and_live = is_new & ~self.is_retracted[committed_count:]
+        self.new_live_ids = list_vector_ids(self.added[is_new_and_live])
+
+    def _list_vector_ids(self, indices: RowIndices) -> VectorIds:
+        """`indices` ascend."""
+        committed, added = np.split(indices, [indices.searchsorted(len(self.committed))])
+        rows = [self.committed[committed], self.added[added - len(self.committed)]]
+        return list_vector_ids(np.concatenate(rows))
+
+    def list_earlier_retracted_ids(self) -> VectorIds:
+        """Return the vectors that the base already lacks."""
+        indices = np.flatnonzero(self.is_retracted)
+        return self._list_vector_ids(np.setdiff1d(indices, self._new_retracted_indices))
+
+    def list_residual_radii(self) -> Distances:
+        return np.concatenate([self.committed["residual_radius"], self.added["residual_radius"]])
 
     def encode_chunk(self, new_distances: Distances) -> bytes:
         """Return the draft's ledger chunk, given the new vectors' distances to the base."""

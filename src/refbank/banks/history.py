@@ -4,6 +4,8 @@ Queries read compact tables in memory, and take full records from verified ledge
 file can change an answer. A log of checksummed frames, one per version, only speeds up opening.
 Loading stops at the first invalid frame; the caller then appends the later versions again. A
 frame and its offset depend only on the chain, so several processes can write the same log.
+
+No query that an upload or a version needs passes over all contributions.
 """
 
 from __future__ import annotations
@@ -13,7 +15,7 @@ import contextlib
 import functools
 import os
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,14 +24,19 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable, compute_digest_key
+from refbank.banks.station_totals import StationTotals
+from refbank.banks.tables import GrowingTable, RowIndex, RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import ContributionRecord, LedgerChunk, LedgerEntry, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import StationStatus
+from refbank.storage.packs import DIGEST_DTYPE, Digests
 
 # Part of the file name and of every checksum: a release ignores the logs of other formats.
 HISTORY_FORMAT_VERSION = 1
 _CHECKSUM_BYTES = 16
+_BATCH_VERSION_COUNT = 64
+_VERSION_DTYPE = np.dtype([("version", "<i8"), ("digests", DIGEST_DTYPE, 3)])
 
 
 class VersionDigests(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,6 +55,19 @@ class _Frame(msgspec.Struct, array_like=True, gc=False):
 
 def compute_id_key(contribution_id: str) -> bytes:
     return blake3(contribution_id.encode(errors="replace")).digest(16)
+
+
+def _encode_id_keys(contribution_ids: Iterable[str]) -> NDArray[np.bytes_]:
+    return np.array(list(map(compute_id_key, contribution_ids)), "S16")
+
+
+def _shorten_id_keys(id_keys: NDArray[np.bytes_]) -> NDArray[np.integer]:
+    return np.ascontiguousarray(id_keys).view(np.uint32)[::4] >> 1
+
+
+def _decode_versions(rows: NDArray[np.void]) -> list[VersionDigests]:
+    columns = zip(rows["version"].tolist(), rows["digests"].tolist(), strict=True)
+    return [VersionDigests(version, *map(bytes.hex, digests)) for version, digests in columns]
 
 
 def create_table(entries: Sequence[LedgerEntry], version: int) -> ContributionTable:
@@ -78,17 +98,29 @@ class History:
         self.path = directory / f"history-{HISTORY_FORMAT_VERSION}.log"
         self._read_chunk = functools.lru_cache(maxsize=4)(read_chunk)
         self._lock = threading.RLock()
-        self._versions: list[VersionDigests] = []
-        self._station_indices: dict[str, int] = {}
-        self._buffer = np.empty(0, CONTRIBUTION_DTYPE)
-        self._table = self._buffer  # the used prefix of the buffer
-        self._log_size = 0
+        self.discard_count = 0
+        log_bytes = 0
+        with contextlib.suppress(OSError):
+            log_bytes = self.path.stat().st_size
+        self._clear_tables(2 * log_bytes // CONTRIBUTION_DTYPE.itemsize)
         self._load_log()
+
+    def _clear_tables(self, expected_count: int) -> None:
+        self._versions = GrowingTable(_VERSION_DTYPE)
+        self._contributions = GrowingTable(CONTRIBUTION_DTYPE, expected_count)
+        self._head: tuple[int, str] | None = None
+        self._station_indices: dict[str, int] = {}
+        self._by_id = RowIndex(lambda rows: _shorten_id_keys(rows["id_key"]))
+        self._by_station = RowIndex(lambda rows: rows["station_index"])
+        self._station_totals = StationTotals()
+        self._log_size = 0
+        self.retracted_version = 0  # the newest version that applies a retraction
+        self.retracted_row_count = 0  # of all retracted contributions
 
     # The log
 
     def _compute_checksum(self, payload: bytes) -> bytes:
-        previous = self._versions[-1].manifest if self._versions else ""
+        previous = self._head[1] if self._head else ""
         hasher = blake3(f"{HISTORY_FORMAT_VERSION}/{previous}/".encode())
         return hasher.update(payload).digest(_CHECKSUM_BYTES)
 
@@ -116,25 +148,23 @@ class History:
         self._log_size += len(data)
 
     def _apply_frame(self, frame: _Frame) -> None:
-        start = len(self._table)
-        end = start + len(frame.contributions) // CONTRIBUTION_DTYPE.itemsize
-        if end > len(self._buffer):
-            self._buffer = np.empty(2 * end, CONTRIBUTION_DTYPE)
-            self._buffer[:start].view(np.uint8)[:] = self._table.view(np.uint8)
-        self._buffer[start:end].view(np.uint8)[:] = np.frombuffer(frame.contributions, np.uint8)
-        self._table = self._buffer[:end]
-        for index in frame.retracted_indices:
-            self._table["retracted_version"][index] = frame.digests.version
+        self._contributions.append_rows(frame.contributions)
+        table, item = self._contributions.rows, frame.digests
+        if indices := frame.retracted_indices:
+            table["retracted_version"][indices] = self.retracted_version = item.version
+            self.retracted_row_count += int(table["row_count"][indices].sum())
         for station_id in frame.new_stations:
             self._station_indices[station_id] = len(self._station_indices)
-        self._versions.append(frame.digests)
+        digests = bytes.fromhex(item.manifest + item.ledger + item.row_changes)
+        self._versions.append_rows(item.version.to_bytes(8, "little") + digests)
+        self._head = (item.version, item.manifest)
 
     def discard_versions(self) -> None:
         """Empty the index, after a disaster recovery has dropped the end of the chain."""
         with self._lock:
             self.path.unlink(missing_ok=True)
-            self._versions, self._station_indices, self._log_size = [], {}, 0
-            self._table = self._buffer = np.empty(0, CONTRIBUTION_DTYPE)
+            self._clear_tables(0)
+            self.discard_count += 1
 
     def create_extension(
         self, entries: Sequence[LedgerEntry], version: int
@@ -162,10 +192,8 @@ class History:
                 )
             chunk = self._read_chunk(manifest.ledger)
             table, new_stations = self.create_extension(chunk.entries, manifest.version)
-            retracted_indices = []
-            if chunk.retractions:
-                keys = np.concatenate([self._table["id_key"], table["id_key"]])
-                retracted_indices = find_retracted_indices(keys, chunk.retractions)
+            retracted_ids = [item.contribution_id for item in chunk.retractions]
+            retracted_indices = self.find_draft_indices(retracted_ids, len(self.get_table()), table)
             digests = VersionDigests(
                 manifest.version, manifest.digest, manifest.ledger, manifest.row_changes
             )
@@ -175,60 +203,102 @@ class History:
 
     # Versions
 
-    def _count_versions(self, max_version: int) -> int:
-        return bisect.bisect_right(self._versions, max_version, key=lambda item: item.version)
+    def _select_versions(self, after_version: int, max_version: int | None) -> NDArray[np.void]:
+        rows = self._versions.rows
+        end = None if max_version is None else bisect.bisect_right(rows["version"], max_version)
+        return rows[bisect.bisect_right(rows["version"], after_version) : end]
 
     def list_versions(
         self, after_version: int = 0, max_version: int | None = None
     ) -> list[VersionDigests]:
-        end = None if max_version is None else self._count_versions(max_version)
-        return self._versions[self._count_versions(after_version) : end]
+        return _decode_versions(self._select_versions(after_version, max_version))
 
     def get_head(self) -> tuple[int, str] | None:
-        return next(((item.version, item.manifest) for item in self._versions[-1:]), None)
+        return self._head
 
     def get_manifest_digest(self, version: int) -> str | None:
         return next((item.manifest for item in self.list_versions(version - 1, version)), None)
 
     def list_manifest_digests(self, limit: int, max_version: int | None = None) -> list[str]:
         """Return the newest `limit` digests up to `max_version`, newest first."""
-        return [item.manifest for item in self.list_versions(0, max_version)[::-1][:limit]]
+        rows = self._select_versions(0, max_version)[::-1][:limit]
+        return [item.manifest for item in _decode_versions(rows)]
 
-    def list_permanent_blobs(self, after_version: int = 0) -> list[str]:
-        """Return the manifests, ledger chunks, row changes and contributions of later versions."""
+    def iterate_permanent_blobs(self, after_version: int = 0) -> Iterator[tuple[int, Digests]]:
+        """Yield the manifests, ledger chunks, row changes and contributions of later versions.
+
+        Each batch comes with its last version. A digest can occur more than once.
+        """
         with self._lock:
-            versions, table = self.list_versions(after_version), self._table
-        digests = [d for item in versions for d in (item.manifest, item.ledger, item.row_changes)]
-        digests += map(bytes.hex, table["blob"][table["version"] > after_version].tolist())
-        return list(dict.fromkeys(digests))
+            versions, table = self._select_versions(after_version, None), self.get_table()
+        start = bisect.bisect_right(table["version"], after_version)
+        for index in range(0, len(versions), _BATCH_VERSION_COUNT):
+            batch = versions[index : index + _BATCH_VERSION_COUNT]
+            stop = bisect.bisect_right(table["version"], version := int(batch["version"][-1]))
+            yield version, np.concatenate([table["blob"][start:stop], batch["digests"].reshape(-1)])
+            start = stop
 
     # Contributions
 
     def get_table(self) -> ContributionTable:
         """Return the head's contribution table. Later versions can set `retracted_version`."""
         with self._lock:
-            return self._table
+            return self._contributions.rows
+
+    def find_indices(self, contribution_ids: Sequence[str]) -> RowIndices:
+        """Return the index of each contribution in the table; -1 if it is absent."""
+        id_keys = _encode_id_keys(contribution_ids)
+        with self._lock:
+            table = self.get_table()
+            found = self._by_id.find_rows(table, _shorten_id_keys(id_keys))
+        indices = dict(zip(table["id_key"][found].tolist(), found.tolist(), strict=True))
+        return np.array([indices.get(key, -1) for key in id_keys.tolist()], np.int64)
+
+    def find_draft_indices(
+        self, contribution_ids: Sequence[str], committed_count: int, added: ContributionTable
+    ) -> list[int]:
+        """Return each one's index in the first `committed_count` rows, followed by `added`."""
+        if not contribution_ids:
+            return []
+        added_indices = {key: i for i, key in enumerate(added["id_key"].tolist(), committed_count)}
+        indices: list[int] = self.find_indices(contribution_ids).tolist()
+        for position, key in enumerate(_encode_id_keys(contribution_ids).tolist()):
+            if not 0 <= indices[position] < committed_count:
+                if key not in added_indices:
+                    raise ConflictError(
+                        f"contribution_id={contribution_ids[position]!r} is not in the ledger"
+                    )
+                indices[position] = added_indices[key]
+        return indices
+
+    def find_station_indices(self, station_id: str) -> tuple[ContributionTable, RowIndices]:
+        """Return the table, and the ascending indices of the station's contributions in it."""
+        with self._lock:
+            table, keys = self.get_table(), np.array([self._station_indices.get(station_id, -1)])
+            return table, self._by_station.find_rows(table, keys)
 
     def _read_version_chunk(self, version: int) -> LedgerChunk:
-        return self._read_chunk(self._versions[self._count_versions(version) - 1].ledger)
+        return self._read_chunk(self.list_versions(version - 1, version)[0].ledger)
+
+    def _index_retractions(self, version: int) -> dict[str, Retraction]:
+        with self._lock:  # until the version that has marked a row is listed
+            retractions = self._read_version_chunk(version).retractions
+        return {item.contribution_id: item for item in retractions}
 
     def _read_records(
         self, rows: ContributionTable, max_version: int | None = None
     ) -> list[ContributionRecord]:
-        records = []
+        records, index_retractions = [], functools.cache(self._index_retractions)
+        read_chunk = functools.lru_cache(1)(self._read_version_chunk)
         fields = rows[["first_vector_id", "version", "retracted_version"]].tolist()
         for first_vector_id, version, retracted_version in fields:
-            entries = self._read_version_chunk(version).entries
+            entries = read_chunk(version).entries
             entry = entries[
                 bisect.bisect_left(entries, first_vector_id, key=lambda e: e.first_vector_id)
             ]
             receipt, retraction = entry.contribution.receipt, None
             if retracted_version and (max_version is None or retracted_version <= max_version):
-                with self._lock:
-                    retractions = self._read_version_chunk(retracted_version).retractions
-                retraction = next(
-                    item for item in retractions if item.contribution_id == receipt.contribution_id
-                )
+                retraction = index_retractions(retracted_version)[receipt.contribution_id]
             records.append(
                 ContributionRecord(
                     receipt=receipt,
@@ -242,27 +312,30 @@ class History:
             )
         return records
 
-    def _select_station(self, station_id: str) -> ContributionTable:
-        table = self.get_table()
-        is_selected = table["station_index"] == self._station_indices.get(station_id, -1)
-        rows: ContributionTable = table[is_selected]
-        return rows
-
     def find_duplicate(
         self, station_id: str, sequence: int, digest: str
     ) -> list[ContributionRecord]:
         """Return the station's contributions that have this `sequence` or this `digest`."""
-        rows = self._select_station(station_id)
-        key = np.uint64(compute_digest_key(digest))
-        records = self._read_records(
-            rows[(rows["sequence"] == sequence) | (rows["digest_key"] == key)]
-        )
+        table, indices = self.find_station_indices(station_id)
+        is_match = table["digest_key"][indices] == np.uint64(compute_digest_key(digest))
+        is_match |= table["sequence"][indices] == sequence
+        records = self._read_records(table[indices[is_match]])
         return [r for r in records if r.receipt.sequence == sequence or r.receipt.digest == digest]
 
+    def find_rows(self, contribution_ids: Sequence[str]) -> ContributionTable:
+        """Return the rows of those contributions that the table has, in ledger order."""
+        with self._lock:
+            indices = np.unique(self.find_indices(contribution_ids))
+            rows: ContributionTable = self.get_table()[indices[indices >= 0]]
+        return rows
+
+    def find_contributions(self, contribution_ids: Sequence[str]) -> dict[str, ContributionRecord]:
+        """Return the records of those contributions that a version lists, by ID."""
+        records = self._read_records(self.find_rows(contribution_ids))
+        return {record.receipt.contribution_id: record for record in records}
+
     def get_contribution(self, contribution_id: str) -> ContributionRecord | None:
-        table = self.get_table()
-        records = self._read_records(table[table["id_key"] == compute_id_key(contribution_id)])
-        return next((r for r in records if r.receipt.contribution_id == contribution_id), None)
+        return self.find_contributions([contribution_id]).get(contribution_id)
 
     def trace_vector(self, vector_id: int) -> ContributionRecord | None:
         table = self.get_table()
@@ -273,31 +346,51 @@ class History:
         return self._read_records(table[index : index + 1])[0]
 
     def list_contributions(
-        self, version: int, station_id: str | None, after_vector_id: int, limit: int
+        self,
+        version: int,
+        station_id: str | None,
+        after_vector_id: int,
+        limit: int,
+        since: float | None = None,
     ) -> list[ContributionRecord]:
-        """Return records as of `version`, in ledger order, with a higher `first_vector_id`."""
-        rows = self.get_table() if station_id is None else self._select_station(station_id)
-        start = bisect.bisect_right(rows["first_vector_id"], after_vector_id)
-        end = bisect.bisect_right(rows["version"], version)
-        return self._read_records(rows[start:end][:limit], version)
+        """Return records as of `version`, in ledger order, with a higher `first_vector_id`.
+
+        `since` is the earliest `acknowledged_at`.
+        """
+        table = self.get_table()
+        start = bisect.bisect_right(table["first_vector_id"], after_vector_id)
+        end = bisect.bisect_right(table["version"], version)
+        if station_id is None:
+            indices = np.arange(start, min(end, start + limit) if since is None else end)
+        else:
+            table, indices = self.find_station_indices(station_id)
+            indices = indices[indices.searchsorted(start) : indices.searchsorted(end)]
+        if since is not None:
+            indices = indices[table["acknowledged_at"][indices] >= since]
+        return self._read_records(table[indices[:limit]], version)
 
     def list_station_changes(
         self, station_id: str, after_version: int, contribution_ids: Sequence[str]
     ) -> list[ContributionRecord]:
         """Return the station's records that a later version adds or retracts, or that are named."""
-        rows = self._select_station(station_id)
-        id_keys = np.array([compute_id_key(item) for item in contribution_ids], "S16")
-        is_changed = np.maximum(rows["version"], rows["retracted_version"]) > after_version
-        return self._read_records(rows[is_changed | np.isin(rows["id_key"], id_keys)])
+        table, indices = self.find_station_indices(station_id)
+        is_changed = indices >= bisect.bisect_right(table["version"], after_version)
+        if self.retracted_version > after_version:
+            is_changed |= table["retracted_version"][indices] > after_version
+        if contribution_ids:
+            is_changed |= np.isin(indices, self.find_indices(contribution_ids))
+        return self._read_records(table[indices[is_changed]])
 
     def list_recent_contributions(
         self, station_ids: Iterable[str], since: float
     ) -> list[ContributionRecord]:
         """Return the stations' records whose `acknowledged_at` is at least `since`."""
-        table = self.get_table()
-        rows = table[table["acknowledged_at"] >= since]
-        indices = [self._station_indices.get(station_id, -1) for station_id in station_ids]
-        return self._read_records(rows[np.isin(rows["station_index"], indices)])
+        with self._lock:
+            parts = [self.find_station_indices(station_id)[1] for station_id in station_ids]
+            table, indices = self.get_table(), np.concatenate(parts)
+        return self._read_records(
+            table[np.sort(indices[table["acknowledged_at"][indices] >= since])]
+        )
 
     def list_station_ids(self) -> list[str]:
         """Return the stations in the order of their indices."""
@@ -306,40 +399,4 @@ class History:
 
     def list_stations(self) -> list[StationStatus]:
         with self._lock:
-            table, station_ids = self._table, list(self._station_indices)
-        indices = table["station_index"]
-        sequences, times = np.zeros(len(station_ids), np.int64), np.zeros(len(station_ids))
-        np.maximum.at(sequences, indices, table["sequence"])
-        np.maximum.at(times, indices, table["acknowledged_at"])
-        columns: Iterable[tuple[str, int, int, float]] = zip(
-            station_ids,
-            np.bincount(indices).tolist(),
-            sequences.tolist(),
-            times.tolist(),
-            strict=True,
-        )
-        return [
-            StationStatus(
-                station_id=station_id,
-                contribution_count=count,
-                last_sequence=sequence,
-                last_acknowledged_at=acknowledged_at,
-            )
-            for station_id, count, sequence, acknowledged_at in sorted(columns)
-        ]
-
-
-def find_retracted_indices(
-    id_keys: NDArray[np.bytes_], retractions: Sequence[Retraction]
-) -> list[int]:
-    """Return the index in `id_keys` of the contribution that each retraction names."""
-    indices = []
-    for retraction in retractions:
-        matches = np.flatnonzero(id_keys == compute_id_key(retraction.contribution_id))
-        if len(matches) != 1:
-            raise ConflictError(
-                f"the retraction of contribution_id={retraction.contribution_id!r} matches "
-                f"{len(matches)} ledger entries; expected 1"
-            )
-        indices.append(int(matches[0]))
-    return indices
+            return self._station_totals.list_stations(self.get_table(), self.list_station_ids())

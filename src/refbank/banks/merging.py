@@ -173,7 +173,7 @@ def build_draft(
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
-    reader = VectorReader(blobs, ledger.table, part_type.dimension, thread_count)
+    reader = VectorReader(blobs, ledger.committed, part_type.dimension, thread_count, ledger.added)
     write_run = functools.partial(StoredRun.write, blobs)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
@@ -181,7 +181,7 @@ def build_draft(
         _cached_shards.clear()
         ids = replay_row_changes(blobs, base)
         index = ExactIndex.build(reader.read_vectors(ids), row_ids=ids, thread_count=thread_count)
-        retracted_ids = list_vector_ids(ledger.earlier_retracted)
+        retracted_ids = ledger.list_earlier_retracted_ids()
         state = recompute_state(
             index, reader, base.vector_count, retracted_ids, write_run, thread_count
         )
@@ -241,7 +241,9 @@ def build_draft(
         )
         retraction_gap += float(np.nanmax(gaps))
     filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0
-    residual = compute_residual_bound(ledger.table, base, filter_threshold, retraction_gap)
+    residual = compute_residual_bound(
+        ledger.list_residual_radii(), ledger.is_retracted, base, filter_threshold, retraction_gap
+    )
 
     parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
     previous_digest = parent.digest if parent else None
@@ -265,7 +267,7 @@ def build_draft(
         capacity=part_type.capacity,
         row_count=len(row_ids),
         rows_digest=rows_digest,
-        contribution_count=len(ledger.table),
+        contribution_count=len(ledger.is_retracted),
         vector_count=ledger.vector_count,
         coverage_radius=result.coverage_radius,
         separation=result.separation,

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
-from refbank.banks.contributions import ContributionTable
+import numpy as np
+from numpy.typing import NDArray
+
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
@@ -27,22 +29,27 @@ class ResidualBound:
 
 
 def compute_residual_bound(
-    table: ContributionTable, base: Manifest | None, filter_threshold: float, retraction_gap: float
+    residuals: NDArray[np.float64],
+    is_retracted: NDArray[np.bool_],
+    base: Manifest | None,
+    filter_threshold: float,
+    retraction_gap: float,
 ) -> ResidualBound:
     """Bound the distance from any withheld patch to an acknowledged vector.
+
+    `residuals` and `is_retracted` describe each contribution.
 
     A station whose patches are all covered reports nothing, so every filter threshold counts. A
     report is never superseded: the next one under its station ID may come from another disk.
     """
-    residuals = table["residual_radius"]
     is_unknown = residuals >= UNKNOWN_RESIDUAL_RADIUS
     threshold = max(filter_threshold, base.filter_threshold if base else 0.0)
     radius = max(
-        float(residuals[~is_unknown].max(initial=0.0)),
+        float(residuals.max(initial=0.0, where=~is_unknown)),
         threshold * (1 + _FLOAT32_ERROR),
         base.residual_radius - base.retraction_gap if base else 0.0,
     )
     return ResidualBound(
         radius=radius + retraction_gap if radius else 0.0,
-        is_complete=not (is_unknown & (table["retracted_version"] == 0)).any(),
+        is_complete=not (is_unknown & ~is_retracted).any(),
     )

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-import os
+from contextlib import closing
 from typing import Any, NoReturn
 
 import numpy as np
@@ -25,7 +25,6 @@ from refbank.search.cpu.runtime.threads import run_in_ranges
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.vectors import VectorIds, Vectors, compute_vectors_digest
 
-_CACHED_FILE_COUNT = 2**14
 _BUFFER_BYTES = 2**18
 _MAX_GAP_BYTES = 4096  # reading across a smaller gap costs less than another system call
 _MIN_THREAD_ROW_COUNT = 16_384
@@ -39,7 +38,7 @@ _pread = types.ExternalFunction(
 @compile_cached
 def _copy_records(
     descriptor: int,
-    header_bytes: int,
+    records_offset: int,
     key: np.uint64,
     multipliers: NDArray[np.uint64],
     row_indices: VectorIds,
@@ -59,7 +58,7 @@ def _copy_records(
         ):
             stop += 1
         size = (row_indices[stop - 1] + 1 - first_row) * record_bytes
-        offset = header_bytes + first_row * record_bytes
+        offset = records_offset + first_row * record_bytes
         if _pread(descriptor, buffer.ctypes.data, size, offset) != size:
             return False
         for index in range(start, stop):
@@ -75,26 +74,31 @@ def _copy_records(
     return True
 
 
+@functools.lru_cache(maxsize=4096)
+def _encode_header(row_count: int, dimension: int) -> bytes:
+    records = ("<u4", (row_count, dimension + 2))
+    return encode_segment_header(CONTRIBUTION_KIND, {"records": records})
+
+
 class VectorReader:
-    """Reads acknowledged vectors by ID. It keeps no vectors in memory."""
+    """Reads acknowledged vectors by ID. It keeps no vectors in memory, and copies no table."""
 
     def __init__(
-        self, blobs: BlobStore, table: ContributionTable, dimension: int, thread_count: int = 1
+        self,
+        blobs: BlobStore,
+        table: ContributionTable,
+        dimension: int,
+        thread_count: int = 1,
+        extension: ContributionTable | None = None,
     ) -> None:
-        self._thread_count = thread_count
-        self._blobs, self._table, self.dimension = blobs, table, dimension
-        self._first_ids = np.ascontiguousarray(table["first_vector_id"])
+        """`extension` continues `table`."""
+        self._blobs, self.dimension, self._thread_count = blobs, dimension, thread_count
+        self._tables = [item for item in (table, extension) if item is not None and len(item)]
         self._id_range = range(0)
-        if len(table):
-            self._id_range = range(self._first_ids[0], self._first_ids[-1] + table["row_count"][-1])
-        self._get_file = functools.lru_cache(_CACHED_FILE_COUNT)(self._describe_file)
-
-    def _describe_file(self, owner: int) -> tuple[str, bytes]:
-        """Return the path and the expected header of the blob of contribution `owner`."""
-        entry = self._table[owner]
-        shape = (int(entry["row_count"]), self.dimension + 2)
-        path = self._blobs.get_path(entry["blob"].tobytes().hex())
-        return str(path), encode_segment_header(CONTRIBUTION_KIND, {"records": ("<u4", shape)})
+        if self._tables:
+            first, last = self._tables[0][0], self._tables[-1][-1]
+            stop = last["first_vector_id"] + last["row_count"]
+            self._id_range = range(first["first_vector_id"], stop)
 
     def read_vectors(self, vector_ids: VectorIds) -> Vectors:
         """Return the verified rows of `vector_ids`, which may be in any order."""
@@ -108,29 +112,33 @@ class VectorReader:
         order = np.argsort(vector_ids, kind="stable")
 
         def read_range(start: int, stop: int) -> None:
-            self._read_rows(vector_ids[order[start:stop]], vectors, order[start:stop])
+            sorted_ids = vector_ids[positions := order[start:stop]]
+            bounds = sorted_ids.searchsorted(
+                [table[0]["first_vector_id"] for table in self._tables]
+            )
+            parts = itertools.starmap(slice, itertools.pairwise([*bounds, len(sorted_ids)]))
+            for table, part in zip(self._tables, parts, strict=True):
+                self._read_rows(table, sorted_ids[part], vectors, positions[part])
 
         run_in_ranges(read_range, len(order), _MIN_THREAD_ROW_COUNT, self._thread_count)
         return vectors
 
-    def _read_rows(self, vector_ids: VectorIds, output: Vectors, positions: VectorIds) -> None:
+    def _read_rows(
+        self, table: ContributionTable, vector_ids: VectorIds, output: Vectors, positions: VectorIds
+    ) -> None:
         """Read the ascending `vector_ids` into `output[positions]`."""
-        owners = np.searchsorted(self._first_ids, vector_ids, side="right") - 1
-        row_indices = vector_ids - self._first_ids[owners]
-        starts = np.flatnonzero(np.diff(owners, prepend=-1)).tolist()
+        owners = np.searchsorted(table["first_vector_id"], vector_ids, side="right") - 1
+        row_indices = vector_ids - table["first_vector_id"][owners]
+        starts = np.flatnonzero(np.diff(owners, prepend=-1))
         word_count, words = self.dimension + 2, output.view(np.uint32)
         buffer = np.empty((_BUFFER_BYTES // (4 * word_count) + 1, word_count), np.uint32)
-        keys = self._table["digest_key"]
-        for start, stop in itertools.pairwise([*starts, len(owners)]):
-            path, header = self._get_file(owner := int(owners[start]))
-            try:
-                descriptor = os.open(path, os.O_RDONLY)
-            except FileNotFoundError:
-                self._reject_blob(self._table[owner])
-            try:
-                is_intact = os.pread(descriptor, len(header), 0) == header and _copy_records(
-                    descriptor,
-                    len(header),
+        digests, row_counts, keys = table["blob"], table["row_count"], table["digest_key"]
+        for start, stop in itertools.pairwise([*starts.tolist(), len(owners)]):
+            header = _encode_header(int(row_counts[owner := owners[start]]), self.dimension)
+            with closing(self._blobs.open_blob(digests[owner].tobytes().hex())) as file:
+                is_intact = file.read_range(0, len(header)) == header and _copy_records(
+                    file.file.fileno(),
+                    file.offset + len(header),
                     keys[owner],
                     CHECKSUM_MULTIPLIERS,
                     row_indices[start:stop],
@@ -138,10 +146,8 @@ class VectorReader:
                     words,
                     positions[start:stop],
                 )
-            finally:
-                os.close(descriptor)
             if not is_intact:
-                self._reject_blob(self._table[owner])
+                self._reject_blob(table[owner])
 
     def _reject_blob(self, entry: Any) -> NoReturn:
         """Raise MissingBlobError for a corrupt blob, and InvalidInputError for an intact one."""

@@ -65,6 +65,7 @@ def list_contributions(
     part_type: PartTypeArgument,
     version: VersionOption = None,
     station_id: Annotated[str | None, typer.Option(help="Only this station's.")] = None,
+    since: SinceOption = None,
     sort: Annotated[
         Literal["ledger", "novelty"],
         typer.Option(help="Ledger order, or the largest distance to the earlier bank first."),
@@ -75,7 +76,13 @@ def list_contributions(
 ) -> None:
     """List a version's contributions, each with its distances to the bank that it joined."""
     with open_client(config) as client:
-        records = client.list_contributions(part_type, version, station_id=station_id)
+        records = client.list_contributions(
+            part_type,
+            version,
+            station_id=station_id,
+            since=parse_selection(None, since, None).since,
+            limit=limit if sort == "ledger" else None,
+        )
     if sort == "novelty":
         records.sort(key=lambda r: r.novelty.max_distance if r.novelty else -1.0, reverse=True)
     if as_json:

@@ -84,7 +84,7 @@ class TailRecovery:
         for name in self._archives.list_stored_names():
             try:
                 archive = await self._open_archive(name)
-                await archive.fetcher.fetch_blobs(archive.store.history.list_permanent_blobs())
+                await archive.fetch_permanent_blobs()
             except MissingBlobError as error:
                 raise UnavailableError(
                     f"no reachable node has blob {error.digest} of a published version of "
@@ -119,7 +119,7 @@ class TailRecovery:
         history, kept_ids = archive.store.history, set()
         kept: list[Entry] = []
         dropped: list[Entry] = []
-        for entry in exclude_published(entries, history.get_table(), archive.version):
+        for entry in exclude_published(entries, history, archive.version):
             if isinstance(entry, Retraction):
                 is_kept = entry.contribution_id in kept_ids or bool(
                     await archive.fetcher.read_locally(

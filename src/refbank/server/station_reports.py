@@ -260,8 +260,7 @@ class StationReports:
         """Yield each report with its part type and that one's newest retracting version."""
         archives = {archive.name: archive for archive in self._archives.list_opened()}
         for name in self._list_collected_names():
-            table = archives[name].store.history.get_table() if name in archives else None
-            version = 0 if table is None else int(table["retracted_version"].max(initial=0))
+            version = archives[name].store.history.retracted_version if name in archives else 0
             for received in self._tables[name].list_reports(now):
                 yield name, received, version
 

@@ -1,10 +1,15 @@
-"""Content-addressed, immutable files. Several threads and processes can share a store."""
+"""Content-addressed, immutable files. Several threads and processes can share a store.
+
+A blob is a *loose* file, or part of a pack. Reads find both, and prefer the loose copy.
+"""
 
 from __future__ import annotations
 
+import itertools
 import os
+import re
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,12 +18,14 @@ from blake3 import blake3
 
 from refbank.errors import UnavailableError
 from refbank.protocol.limits import validate_digest
-from refbank.system.files import AtomicFile, create_directory, delete_unused_file
+from refbank.storage.blob_files import BlobFile
+from refbank.storage.packs import Digests, Packs, encode_digests
+from refbank.system.files import AtomicFile, create_directory, delete_unused_file, sync_directory
 
 T = TypeVar("T")
 
 ALIGNMENT_BYTES = 64
-_READ_BYTES = 2**20
+_LISTING_BATCH_SIZE = 4096
 
 
 class MissingBlobError(UnavailableError):
@@ -79,16 +86,58 @@ class BlobStore:
     def __init__(self, directory: Path) -> None:
         create_directory(directory)
         self.directory = directory
+        self.packs, self._prefix = Packs(directory / "packs"), f"{directory}{os.sep}"
         self.corrupt_count = 0  # blobs that a read found corrupt and removed
 
+    @property
+    def loss_count(self) -> int:
+        """Rises when this process finds a blob corrupt, or a pack damaged or deleted."""
+        return self.corrupt_count + self.packs.loss_count
+
     def get_path(self, digest: str) -> Path:
+        """Return the path of the loose copy."""
         return self.directory / validate_digest(digest)
 
+    def open_blob(self, digest: str) -> BlobFile:
+        """Raises MissingBlobError. A pack is installed before its loose copies are deleted."""
+        try:
+            return BlobFile.open_file(self._prefix + validate_digest(digest))
+        except FileNotFoundError:
+            if (file := self.packs.open_blob(digest)) is None:
+                raise MissingBlobError(digest) from None
+            return file
+
+    def measure_loose_blob(self, digest: str) -> int | None:
+        try:
+            return os.stat(self._prefix + validate_digest(digest)).st_size
+        except FileNotFoundError:
+            return None
+
+    def measure_blob(self, digest: str) -> int:
+        """Return the size in bytes. Raises MissingBlobError."""
+        if (size := self.measure_loose_blob(digest)) is not None:
+            return size
+        with closing(self.open_blob(digest)) as file:
+            return file.size
+
     def __contains__(self, digest: str) -> bool:
-        return self.get_path(digest).exists()
+        try:
+            self.measure_blob(digest)
+        except MissingBlobError:
+            return False
+        return True
 
     def list_digests(self) -> list[str]:
+        """Return the loose blobs."""
         return [name for name in os.listdir(self.directory) if len(name) == 64]
+
+    def list_digests_compactly(self) -> Digests:
+        """Like `list_digests`, in 32 bytes each: a store of an older release can have millions."""
+        batches, is_digest = [encode_digests([])], re.compile("[0-9a-f]{64}").fullmatch
+        with os.scandir(self.directory) as entries:
+            while names := [item.name for item in itertools.islice(entries, _LISTING_BATCH_SIZE)]:
+                batches.append(encode_digests(list(filter(is_digest, names))))
+        return np.concatenate(batches)
 
     def create_writer(self) -> BlobWriter:
         return BlobWriter(self.directory)
@@ -106,28 +155,26 @@ class BlobStore:
         Unlike a file mapping, the copy cannot change if the disk is corrupted later, and NumPy
         backs it with huge pages.
         """
-        try:
-            with self.get_path(digest).open("rb") as file:
-                size = os.fstat(file.fileno()).st_size
-                buffer = np.empty(size + ALIGNMENT_BYTES, np.uint8)
-                content = buffer[-buffer.ctypes.data % ALIGNMENT_BYTES :][:size].data
-                file.readinto(content)
-        except FileNotFoundError:
-            raise MissingBlobError(digest) from None
-        self._check_digest(digest, blake3(content))
+        with closing(self.open_blob(digest)) as file:
+            buffer = np.empty(file.size + ALIGNMENT_BYTES, np.uint8)
+            content = buffer[-buffer.ctypes.data % ALIGNMENT_BYTES :][: file.size].data
+            file.read_into(content)
+        self._check_digest(digest, blake3(content).hexdigest(), file)
         return content
 
     def read_chunks(self, digest: str) -> Iterator[bytes]:
         """Yield the blob in bounded chunks; raise after the last one if it is corrupt."""
         hasher = blake3()
-        try:
-            with self.get_path(digest).open("rb", buffering=0) as file:
-                while chunk := file.read(_READ_BYTES):
-                    hasher.update(chunk)
-                    yield chunk
-        except FileNotFoundError:
-            raise MissingBlobError(digest) from None
-        self._check_digest(digest, hasher)
+        with closing(self.open_blob(digest)) as file:
+            for chunk in file.read_chunks():
+                hasher.update(chunk)
+                yield chunk
+        self._check_digest(digest, hasher.hexdigest(), file)
+
+    def read_range(self, digest: str, start: int, length: int) -> bytes:
+        """Return unverified bytes; fewer than `length` only at the end of the blob."""
+        with closing(self.open_blob(digest)) as file:
+            return file.read_range(start, length)
 
     def verify(self, digest: str) -> bool:
         """Return whether the blob is present and intact; remove it if it is corrupt."""
@@ -143,15 +190,28 @@ class BlobStore:
             pass
 
     def delete(self, digest: str) -> None:
+        """Delete the loose copy."""
         delete_unused_file(self.get_path(digest))
+
+    def delete_duplicates(self, digests: Iterable[str]) -> None:
+        """Delete the loose copy of each blob that has an intact one in a pack."""
+        sync_directory(self.packs.directory)  # The pack's writer may have crashed before that.
+        for digest in digests:
+            if (file := self.packs.open_blob(digest)) is not None:
+                with closing(file), suppress(CorruptBlobError):
+                    self._check_digest(digest, file.compute_digest(), file)
+                    self.delete(digest)
 
     def delete_partial_files(self) -> None:
         """Remove what a crash left. No writer may be open."""
         for path in self.directory.glob(f"*{AtomicFile.SUFFIX}"):
             delete_unused_file(path)
 
-    def _check_digest(self, digest: str, hasher: blake3) -> None:
-        if hasher.hexdigest() != digest:
-            self.delete(digest)
+    def _check_digest(self, digest: str, found_digest: str, file: BlobFile) -> None:
+        if found_digest != digest:
+            if file.pack_name is None:
+                self.delete(digest)
+            else:
+                self.packs.mark_damaged(file.pack_name)
             self.corrupt_count += 1
             raise CorruptBlobError(digest)

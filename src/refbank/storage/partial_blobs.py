@@ -7,7 +7,7 @@ import os
 
 from blake3 import blake3
 
-from refbank.storage.blobs import BlobStore
+from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.files import delete_unused_file, replace_file
 
 PARTIAL_SUFFIX = ".download"
@@ -19,7 +19,7 @@ class PartialBlob:
     """All methods block. Each opens the file itself, so a cancelled caller leaves none open."""
 
     def __init__(self, blobs: BlobStore, digest: str) -> None:
-        self._digest, self._final_path = digest, blobs.get_path(digest)
+        self._blobs, self._digest, self._final_path = blobs, digest, blobs.get_path(digest)
         self._path = self._final_path.with_suffix(PARTIAL_SUFFIX)
 
     def create_file(self) -> int:
@@ -37,10 +37,12 @@ class PartialBlob:
 
     def read_bytes(self, offset: int, length: int) -> bytes:
         """Return unverified bytes, also after `commit`. Empty if the blob was discarded."""
-        for path in (self._final_path, self._path, self._final_path):
+        for path in (self._final_path, self._path):
             with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
                 file.seek(offset)
                 return file.read(length)
+        with contextlib.suppress(MissingBlobError):  # It has just been committed, or is packed.
+            return self._blobs.read_range(self._digest, offset, length)
         return b""
 
     def commit(self) -> bool:

@@ -210,21 +210,35 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         version: int | None = None,
         *,
         station_id: str | None = None,
+        since: float | None = None,
+        limit: int | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> list[ContributionRecord]:
-        """Return the contributions that `version` (default: the head) lists, in ledger order."""
+        """Return the contributions that `version` (default: the head) lists, in ledger order.
+
+        `since` is the earliest `acknowledged_at`. With `limit`, only the first ones are returned.
+        """
+        if limit is not None and limit < 1:
+            raise InvalidInputError(f"limit={limit}; expected at least 1")
         manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
         path = format_version_path(part_type, manifest.version, "contributions")
         records: list[ContributionRecord] = []
+        query: dict[str, Any] = {"station_id": station_id}
+        filters = {"since": since, "limit": limit if limit and limit < PAGE_SIZE else None}
         while True:
-            after_vector_id = records[-1].first_vector_id if records else None
-            query = {"station_id": station_id, "after_vector_id": after_vector_id}
-            page = await self._request(
-                "GET", path, list[ContributionRecord], timeout_seconds, query=query
-            )
-            records += page
-            if len(page) < PAGE_SIZE:
-                return records
+            try:
+                page = await self._request(
+                    "GET", path, list[ContributionRecord], timeout_seconds, query=query | filters
+                )
+            except InvalidInputError:
+                if set(filters.values()) <= {None}:
+                    raise
+                filters = {}  # A node of release 0.3.0 does not know them.
+                continue
+            records += (r for r in page if since is None or r.receipt.acknowledged_at >= since)
+            if len(page) < PAGE_SIZE or len(records) >= (limit or math.inf):
+                return records[:limit]
+            query["after_vector_id"] = page[-1].first_vector_id
 
     async def list_contribution_ids(
         self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT

@@ -89,7 +89,10 @@ class ReviewCalls(LedgerCalls):
         )
         try:
             records = await self.list_contributions(
-                part_type, station_id=selection.station_id, timeout_seconds=timeout_seconds
+                part_type,
+                station_id=selection.station_id,
+                since=since,
+                timeout_seconds=timeout_seconds,
             )
         except NotFoundError:  # no version yet
             records = []

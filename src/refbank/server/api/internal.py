@@ -9,6 +9,7 @@ from typing import cast
 
 from aiohttp import web
 
+from refbank.banks.packing import summarize_packs
 from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.limits import validate_digest
 from refbank.server.api.requests import (
@@ -48,6 +49,7 @@ class InternalApi:
             Endpoint("POST", "/internal/catalog", self.update_catalog, NODES),
             Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
+            Endpoint("GET", part_type + "/packs", self.list_packs, NODES),
             Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
             Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
             Endpoint("PUT", part_type + "/disk-reservation", self.reserve_space, NODES),
@@ -133,6 +135,12 @@ class InternalApi:
             ):
                 await response.write(chunk)
         return response
+
+    async def list_packs(self, request: web.Request) -> web.Response:
+        listing = asyncio.to_thread(
+            summarize_packs, (await self._open_archive(request)).store.blobs
+        )
+        return create_json_response(await self._node.disk.watch_request(listing))
 
     async def run_merge_task(self, request: web.Request) -> web.Response:
         message = await read_message(request, TaskRequest, _MAX_MESSAGE_BYTES)

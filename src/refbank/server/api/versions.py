@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 from typing import Annotated
 
 import msgspec
@@ -41,6 +40,8 @@ class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class LedgerQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     station_id: str | None = None
     after_vector_id: Annotated[int, Meta(ge=-1, le=MAX_SEQUENCE)] = -1
+    since: float | None = None
+    limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE)] = PAGE_SIZE
 
 
 class PageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -122,7 +123,8 @@ class VersionApi:
             manifest.version,
             query.station_id,
             query.after_vector_id,
-            PAGE_SIZE,
+            query.limit,
+            query.since,
         )
         return create_json_response(records)
 
@@ -163,8 +165,7 @@ class VersionApi:
         def read_page() -> bytes:
             if digest not in blobs or (offset == 0 and not blobs.verify(digest)):
                 raise MissingBlobError(digest)
-            with blobs.get_path(digest).open("rb") as file:
-                return os.pread(file.fileno(), DOWNLOAD_PAGE_BYTES, offset)
+            return blobs.read_range(digest, offset, DOWNLOAD_PAGE_BYTES)
 
         body = await archive.fetcher.read_locally(read_page)
         return web.Response(body=body, content_type=BINARY_TYPE)

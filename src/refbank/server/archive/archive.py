@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Iterable, Sequence
 
@@ -16,10 +17,12 @@ from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
-from refbank.server.archive.collection import GarbageCollector
+from refbank.server.archive.chain_walk import ChainWalk
+from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
 from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.archive.prepared_compaction import PreparedCompaction
 from refbank.server.archive.transfers import BlobFetcher
+from refbank.server.archive.unpacked_blobs import UnpackedBlobs
 from refbank.server.cluster import keys
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Head, decode_head
@@ -29,11 +32,15 @@ from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.server.review.held_uploads import list_held_blobs
 from refbank.server.review.screening import Screen
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.packs import Digests, decode_digests
 from refbank.system.files import sync_directory, sync_file
 
 RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
 _FULL_REPAIRS_PER_SECOND = 1.5  # of all nodes together; each costs the voters two transactions
+_MAX_UNPACKED_LAG = 32  # versions; a node that lacks more first looks for packs to copy
+_BATCH_VERSION_COUNT = 64
+_BATCH_BLOB_COUNT = 4096
 
 
 logger = logging.getLogger(__name__)
@@ -55,6 +62,7 @@ class Archive:
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
+        self.unpacked = UnpackedBlobs(store)
         self.collector = GarbageCollector(store.blobs)
         self.compaction = PreparedCompaction(self.fetcher)
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
@@ -64,7 +72,7 @@ class Archive:
         self._discard_count = 0
         self._repaired_version = 0
         self._full_repair_due_at = 0.0
-        self._repaired_corrupt_count = 0
+        self._repaired_loss_count = 0
 
     @property
     def part_type(self) -> PartType:
@@ -154,22 +162,16 @@ class Archive:
 
     async def _extend_history(self, head_digest: str) -> None:
         """Make the history index the chain that ends at `head_digest`."""
-        history, missing, shared_version = self.store.history, [], 0
-        digest: str | None = head_digest
-        while digest is not None:
-            manifest = await self.read_manifest(digest)
-            if not shared_version and history.get_manifest_digest(manifest.version) == digest:
-                shared_version = manifest.version
-                if shared_version == self.version:
-                    break
-            missing.append(manifest)
-            digest = manifest.previous_digest
-        await self.fetcher.fetch_blobs([manifest.ledger for manifest in missing])
-        if shared_version < self.version:
-            await self._discard_versions(shared_version)
-        for manifest in reversed(missing):
-            await self.fetcher.read_locally(self.store.append_version, manifest)
-            self.version = manifest.version
+        walk, fetcher = ChainWalk(self.store, head_digest, self.version), self.fetcher
+        await fetcher.read_locally(walk.read_manifests, _MAX_UNPACKED_LAG)
+        if walk.next_digest is not None:
+            await fetcher.copy_packs()
+            await fetcher.read_locally(walk.read_manifests, math.inf)
+        await fetcher.fetch_blobs(walk.ledger_digests)
+        if walk.shared_version < self.version:
+            await self._discard_versions(walk.shared_version)
+        while walk.manifest_digests:
+            self.version = await fetcher.read_locally(walk.append_versions, _BATCH_VERSION_COUNT)
             self.version_changed.notify()
 
     def _ends_in_gap(self, head: Head | None) -> bool:
@@ -267,9 +269,8 @@ class Archive:
         return tail
 
     async def _update_orphans(self, entries: Sequence[Entry], tail: Tail) -> None:
-        table = self.store.history.get_table()
         orphans = await asyncio.to_thread(
-            exclude_published, exclude_pending(entries, tail), table, self.version
+            exclude_published, exclude_pending(entries, tail), self.store.history, self.version
         )
         if orphans and orphans != self.orphans:
             logger.warning(
@@ -284,7 +285,7 @@ class Archive:
         history index, so both are made durable first."""
         history, head = self.store.history, self._catalog.heads.get(self.name)
         unpublished = await asyncio.to_thread(
-            exclude_published, entries, history.get_table(), head.version if head else 0
+            exclude_published, entries, history, head.version if head else 0
         )
         if published := list(set(entries).difference(unpublished)):
             await self._catalog.save_catalog()
@@ -292,13 +293,40 @@ class Archive:
                 await asyncio.to_thread(sync_file, history.path)
                 await asyncio.to_thread(self.copies.delete_entries, published)
 
+    async def fetch_permanent_blobs(self, after_version: int = 0) -> None:
+        """Fetch those of the later versions that this node lacks. Raises MissingBlobError."""
+
+        def list_digests() -> list[Digests]:
+            if after_version == 0:
+                return [self.unpacked.list_digests()]
+            return [batch for _, batch in self.store.history.iterate_permanent_blobs(after_version)]
+
+        errors = []
+        for digests in await asyncio.to_thread(list_digests):
+            for start in range(0, len(digests), _BATCH_BLOB_COUNT):
+                try:
+                    await self.fetcher.fetch_blobs(
+                        decode_digests(digests[start : start + _BATCH_BLOB_COUNT])
+                    )
+                except MissingBlobError as error:
+                    errors.append(error)
+        if errors:
+            raise errors[0]
+
+    @property
+    def has_lost_blobs(self) -> bool:
+        """Whether a blob or a pack has been lost since the start of the last complete repair."""
+        return self.store.blobs.loss_count > self._repaired_loss_count
+
     async def repair_blobs(self, *, is_complete: bool) -> None:
         """Fetch what this node lacks: of all versions, or only of those since the last repair."""
-        started_at, corrupt_count = time.monotonic(), self.store.blobs.corrupt_count
+        started_at, loss_count = time.monotonic(), self.store.blobs.loss_count
         tail = await self.reconcile_copies()
         version, after_version = self.version, 0 if is_complete else self._repaired_version
-        permanent = await asyncio.to_thread(self.store.history.list_permanent_blobs, after_version)
-        await self.fetcher.fetch_blobs([*tail.list_blobs(), *permanent])
+        try:
+            await self.fetcher.fetch_blobs(tail.list_blobs())
+        finally:
+            await self.fetch_permanent_blobs(after_version)
         # A held upload is deleted when it is reviewed, and its station can send it again.
         with contextlib.suppress(MissingBlobError):
             await self.fetcher.fetch_blobs(await self._list_held_blobs())
@@ -308,21 +336,23 @@ class Archive:
         self._repaired_version = version
         if is_complete:
             delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
-            self._repaired_corrupt_count = corrupt_count
+            self._repaired_loss_count = loss_count
             copy_count = len(self._catalog.part_types) * len(self.list_group())
             self._full_repair_due_at = started_at + max(
                 _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds, copy_count / _FULL_REPAIRS_PER_SECOND
             )
 
     async def collect_garbage(self) -> None:
-        digests = await asyncio.to_thread(self.store.blobs.list_digests)
+        digests = await self.collector.list_loose_blobs()
         if self.compaction.is_being_written:
             return
         head = await self.read_head()
         async with self._catch_up_lock:
             version = self.version
-            referenced = set(await asyncio.to_thread(self.store.history.list_permanent_blobs))
-            referenced.update(await self._list_retained_blobs())
+            duplicates, candidates = await asyncio.to_thread(
+                self.unpacked.classify_loose_blobs, digests
+            )
+            referenced = await self._list_retained_blobs()
             entries = await asyncio.to_thread(self.copies.list_entries)
         referenced.update(entry.blob for entry in entries if isinstance(entry, Contribution))
         # Read after `version`, so it includes every hold that was conditional on an earlier head.
@@ -330,15 +360,16 @@ class Archive:
         if head is not None:
             manifest = await self.read_manifest(head.digest)
             referenced.update(self.compaction.list_reserved_blobs(manifest))
-        await self.collector.delete_unreferenced(
-            set(digests) - referenced, head.version if head else 0, version
-        )
+        if len(duplicates):
+            await asyncio.to_thread(self.store.blobs.delete_duplicates, decode_digests(duplicates))
+        # During a restore, no version references the whole history. The rest has the next turn.
+        unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
+        await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
 
     async def maintain_archive(self) -> None:
         head = self._catalog.heads.get(self.name)
         await self.catch_up(head)
-        has_lost_blobs = self.store.blobs.corrupt_count > self._repaired_corrupt_count
-        is_due = has_lost_blobs or time.monotonic() >= self._full_repair_due_at
+        is_due = self.has_lost_blobs or time.monotonic() >= self._full_repair_due_at
         if is_due or self._repaired_version < self.version:
             # Collection comes first: it may free the space that the repair needs.
             if is_due or self.collector.is_due:

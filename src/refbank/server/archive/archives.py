@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import functools
 import logging
-import random
 import time
 from pathlib import Path
 
@@ -13,12 +12,11 @@ from refbank.banks.store import PartTypeStore
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.entry_copies import EntryCopies
+from refbank.server.archive.scrubbing import scrub_store
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import SingleFlight
-from refbank.storage.blobs import CorruptBlobError, MissingBlobError
 
-_SCRUB_BYTES_PER_SECOND = 30 * 2**20
 _SCRUB_IDLE_RATIO = 10
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
 
@@ -102,17 +100,6 @@ class Archives:
         """Verify every blob once at a bounded rate. A corrupt copy is deleted, then refetched."""
         started_at = time.monotonic()
         for archive in self.list_opened():
-            blobs = archive.store.blobs
-            digests = await asyncio.to_thread(blobs.list_digests)
-            random.shuffle(digests)  # so that frequent restarts leave no blob unverified
-            for digest in digests:
-                try:
-                    size = (await asyncio.to_thread(blobs.get_path(digest).stat)).st_size
-                    await asyncio.sleep(size / _SCRUB_BYTES_PER_SECOND)
-                    await asyncio.to_thread(blobs.check_blob, digest)
-                except CorruptBlobError:
-                    logger.warning("blob %s of part_type=%s was corrupt", digest, archive.name)
-                except (FileNotFoundError, MissingBlobError):
-                    continue  # Garbage collection has deleted it since the listing.
+            await scrub_store(archive.store.blobs, archive.name)
         idle_seconds = _SCRUB_IDLE_RATIO * (time.monotonic() - started_at)
         await asyncio.sleep(min(idle_seconds, _MAX_SCRUB_IDLE_SECONDS))

@@ -13,8 +13,11 @@ from collections.abc import Iterable
 
 from refbank.failpoints import trigger_failpoint
 from refbank.storage.blobs import BlobStore
+from refbank.storage.packs import Digests
 
+MAX_TRACKED_BLOB_COUNT = 2**16
 _MIN_INTERVAL_SECONDS = 2.0
+_IDLE_RATIO = 100  # A store that is not packed yet is listed less often.
 
 
 class GarbageCollector:
@@ -23,15 +26,27 @@ class GarbageCollector:
         self._lock = asyncio.Lock()
         self._head_versions: dict[str, int] = {}  # the highest H of any write of each blob
         self._startup_version: int | None = None  # bounds H for writes before this process
-        self._due_at = 0.0
+        self._due_at = self._listing_seconds = 0.0
 
     @property
     def is_due(self) -> bool:
         return time.monotonic() >= self._due_at
 
+    async def list_loose_blobs(self) -> Digests:
+        def list_digests() -> Digests:
+            started_at = time.thread_time()
+            digests = self._blobs.list_digests_compactly()
+            self._listing_seconds = time.thread_time() - started_at
+            return digests
+
+        return await asyncio.to_thread(list_digests)
+
     async def protect_blobs(self, digests: Iterable[str], head_version: int) -> None:
         """Keep the blobs until a version above `head_version` shows whether they are used."""
         async with self._lock:
+            # A restore writes the whole history at head 0. An untracked blob is kept for longer.
+            if head_version == 0 and len(self._head_versions) >= MAX_TRACKED_BLOB_COUNT:
+                return
             for digest in digests:
                 self._head_versions[digest] = max(head_version, self._head_versions.get(digest, 0))
 
@@ -53,4 +68,5 @@ class GarbageCollector:
                 for digest, version in self._head_versions.items()
                 if version >= indexed_version or self._startup_version >= indexed_version
             }
-        self._due_at = time.monotonic() + _MIN_INTERVAL_SECONDS
+        interval_seconds = max(_MIN_INTERVAL_SECONDS, _IDLE_RATIO * self._listing_seconds)
+        self._due_at = time.monotonic() + interval_seconds

@@ -14,10 +14,8 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
-from refbank.banks.contributions import ContributionTable
-from refbank.banks.history import compute_id_key
+from refbank.banks.history import History
 from refbank.banks.store import PartTypeStore, read_ledger_chunk
 from refbank.formats import decode_record
 from refbank.protocol.ledger import Contribution, Retraction
@@ -56,21 +54,16 @@ def get_entry_key(entry: Entry) -> tuple[bool, str]:
     return isinstance(entry, Retraction), get_contribution_id(entry)
 
 
-def exclude_published(
-    entries: Sequence[Entry], table: ContributionTable, max_version: int
-) -> list[Entry]:
-    """Return the `entries` that no version of `table` up to `max_version` lists."""
-    id_keys = np.array([compute_id_key(get_contribution_id(e)) for e in entries], "S16")
-    retracted_versions = table["retracted_version"]
-    is_published = np.isin(id_keys, table["id_key"][table["version"] <= max_version])
-    is_retracted = np.isin(
-        id_keys, table["id_key"][(retracted_versions > 0) & (retracted_versions <= max_version)]
-    )
-    return [
-        entry
-        for index, entry in enumerate(entries)
-        if not (is_retracted if isinstance(entry, Retraction) else is_published)[index]
-    ]
+def exclude_published(entries: Sequence[Entry], history: History, max_version: int) -> list[Entry]:
+    """Return the `entries` that no version of `history` up to `max_version` lists."""
+    indices = history.find_indices(list(map(get_contribution_id, entries))).tolist()
+    table = history.get_table()
+
+    def is_published(entry: Entry, index: int) -> bool:
+        column = "retracted_version" if isinstance(entry, Retraction) else "version"
+        return index >= 0 and bool(0 < table[column][index] <= max_version)
+
+    return [e for e, index in zip(entries, indices, strict=True) if not is_published(e, index)]
 
 
 def exclude_pending(entries: Iterable[Entry], tail: Tail) -> list[Entry]:

@@ -8,8 +8,13 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
 from typing import TypeVar, TypeVarTuple
 
-from refbank.errors import NotFoundError, UnavailableError
+import msgspec
+
+from refbank.banks.packing import select_missing_packs, summarize_packs
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.messages import Member
+from refbank.protocol.packs import PackSummary
 from refbank.protocol.transport import Transport
 from refbank.replication.downloads import (
     Download,
@@ -29,8 +34,10 @@ T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
 
 _CONCURRENT_TRANSFER_COUNT = 8
+_CONCURRENT_PACK_COUNT = 4
 _TRANSFER_TIMEOUT_SECONDS = 3600.0
 _WRITE_BYTES = 2**20
+_MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 
 class BlobFetcher:
@@ -57,9 +64,48 @@ class BlobFetcher:
             )
         return self._transfers.tasks[key]
 
+    def _list_missing(self, digests: Iterable[str]) -> list[str]:
+        return [digest for digest in digests if digest not in self._blobs]
+
+    async def install_pack(self, digest: str, source_id: str | None = None) -> None:
+        await self.fetch_blobs([digest], source_id)
+        with suppress(FileNotFoundError):  # It is installed already.
+            await asyncio.to_thread(self._blobs.packs.install_pack, self._blobs.get_path(digest))
+
+    async def _copy_listed_packs(self, summaries: list[PackSummary], source_id: str | None) -> None:
+        remaining = iter(await asyncio.to_thread(select_missing_packs, self._blobs, summaries))
+
+        async def copy_remaining() -> None:
+            for digest in remaining:
+                with suppress(MissingBlobError):
+                    await self.install_pack(digest, source_id)
+
+        await gather_or_cancel(copy_remaining() for _ in range(_CONCURRENT_PACK_COUNT))
+
+    async def _copy_packs(self) -> None:
+        for source in self.local_sources:
+            await self._copy_listed_packs(await asyncio.to_thread(summarize_packs, source), None)
+        own, part_type = self._peers.member, self._catalog.part_types.get(self._part_type)
+        if part_type is None or own.group != part_type.group:
+            return
+        members = [m for m in self._catalog.list_group(own.group) if m.node_id != own.node_id]
+        path = f"/internal/part-types/{self._part_type}/packs"
+        for member in rank_members(list(filter(self._peers.get_state, members)) or members, path):
+            with suppress(RefbankError):  # It is down, or runs a release without packs.
+                body = await self._peers.call_peer(member, "GET", path)
+                summaries = msgspec.json.decode(body, type=list[PackSummary])
+                await self._copy_listed_packs(summaries, member.node_id)
+
+    async def copy_packs(self) -> None:
+        """Copy the group's packs whose blobs this node lacks. A failure only costs time."""
+        await asyncio.shield(self._transfers.start_task("copying of packs", self._copy_packs))
+
     async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
         """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
-        missing = await asyncio.to_thread(lambda: [d for d in digests if d not in self._blobs])
+        missing = await asyncio.to_thread(self._list_missing, digests)
+        if len(missing) > _MANY_BLOB_COUNT:
+            await self.copy_packs()
+            missing = await asyncio.to_thread(self._list_missing, missing)
         remaining, errors = iter(missing), []
 
         async def fetch_remaining() -> None:

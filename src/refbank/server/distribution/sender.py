@@ -19,6 +19,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import record_request
 from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
+from refbank.storage.blobs import MissingBlobError
 from refbank.storage.partial_blobs import PartialBlob
 
 _READ_BYTES, _WRITE_BYTES = 2**20, 2**18
@@ -73,11 +74,11 @@ class BlobSender:
 
     async def _open_blob(self, archive: Archive, digest: str) -> tuple[int, Download | None]:
         """Return the blob's size, and its download unless it is stored."""
-        fetcher, path = archive.fetcher, archive.store.blobs.get_path(digest)
+        fetcher, blobs = archive.fetcher, archive.store.blobs
         if digest not in fetcher.downloads:
             await self._verify_blob(archive, digest)
-            with contextlib.suppress(FileNotFoundError):
-                return (await asyncio.to_thread(path.stat)).st_size, None
+            with contextlib.suppress(MissingBlobError):
+                return await asyncio.to_thread(blobs.measure_blob, digest), None
         fetch = fetcher.start_fetch(digest)
 
         def get_download() -> Download | None:
@@ -92,7 +93,7 @@ class BlobSender:
         if not fetch.done():
             raise OverloadedError(f"this node is still fetching or rebuilding blob {digest}")
         fetch.result()
-        return (await asyncio.to_thread(path.stat)).st_size, None
+        return await asyncio.to_thread(blobs.measure_blob, digest), None
 
     async def send_blob(
         self, request: web.Request, archive: Archive, digest: str

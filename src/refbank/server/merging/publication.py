@@ -256,7 +256,7 @@ class Publication:
             return self._version
         if self._head is not None and self._head.retracted_version is not None:
             return self._head.retracted_version
-        return int(self._archive.store.history.get_table()["retracted_version"].max(initial=0))
+        return self._archive.store.history.retracted_version
 
     async def _commit_draft(
         self,

@@ -7,12 +7,14 @@ and its cost does not depend on the data.
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
+from refbank.banks.contributions import ContributionTable
 from refbank.banks.history import compute_id_key
 from refbank.banks.store import PartTypeStore
 from refbank.banks.vector_reader import VectorReader
@@ -33,13 +35,44 @@ from refbank.server.review.screening_rule import (
 )
 from refbank.vectors import Vectors
 
-_CACHE_SECONDS = 120.0  # Uploads come in bursts, and a reference takes 8 MB.
+_CACHE_SECONDS = 3600.0  # A reference takes 8 MB, and reads thousands of blobs.
+_MAX_REUSE_GROWTH = 1.01  # of the accepted rows, up to which an ordinary upload needs no new one
+_NEWEST_COUNT = 8192  # contributions that are read in full; the older ones are sampled
+_OLDER_ROW_COUNT = 4096
+
+
+def sample_single_rows(table: ContributionTable, count: int) -> ContributionTable:
+    """Return entries of one row each, for `count` evenly spaced rows of the gapless `table`."""
+    if len(table) == 0:
+        return table
+    vector_count = _count_vectors(table)
+    vector_ids = np.unique(((np.arange(count) + 0.5) * (vector_count / count)).astype(np.int64))
+    sample: ContributionTable = table[
+        table["first_vector_id"].searchsorted(vector_ids, "right") - 1
+    ]
+    sample["first_vector_id"], sample["row_count"] = vector_ids, 1
+    return sample
+
+
+def _count_vectors(table: ContributionTable) -> int:
+    return int(table[-1]["first_vector_id"] + table[-1]["row_count"]) if len(table) else 0
+
+
+def _exclude_retracted(rows: ContributionTable, tail: Tail) -> ContributionTable:
+    keys = np.array([compute_id_key(item.contribution_id) for item in tail.retractions], "S16")
+    live: ContributionTable = rows[
+        (rows["retracted_version"] == 0) & ~np.isin(rows["id_key"], keys)
+    ]
+    return live
 
 
 @dataclass(frozen=True)
 class _Snapshot:
     head: tuple[int, str] | None
     tail: Tail
+    removal_state: tuple[int, int]  # the history's `retracted_version` and `discard_count`
+    committed: ContributionTable
+    added: ContributionTable  # by `tail`
     station_indices: dict[str, int]
     accepted: AcceptedRows
     reference: Reference | None
@@ -61,28 +94,55 @@ class Screen:
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
         history, part_type = self._store.history, self._coordinator.catalog.part_types[self._name]
-        head, table = history.get_head(), history.get_table()
-        entries, vector_id = [], int(table["row_count"].sum())
+        head, removal_state, table = (
+            history.get_head(),
+            self._get_removal_state(),
+            history.get_table(),
+        )
+        entries, vector_id = [], _count_vectors(table)
         for contribution in tail.contributions:
             entries.append(LedgerEntry(contribution=contribution, first_vector_id=vector_id))
             vector_id += contribution.receipt.row_count
         known_ids = history.list_station_ids()
         added, new_ids = history.create_extension(entries, 0)
-        table = np.concatenate([table, added])
-        reader = VectorReader(self._store.blobs, table, part_type.dimension)
-        retracted_keys = [compute_id_key(item.contribution_id) for item in tail.retractions]
-        is_retracted = np.isin(table["id_key"], np.array(retracted_keys, table["id_key"].dtype))
-        table = table[~is_retracted & (table["retracted_version"] == 0)]
-        accepted = AcceptedRows(table, reader.read_vectors, part_type.capacity)
+        reader = VectorReader(self._store.blobs, table, part_type.dimension, extension=added)
+        older, newest = table[:-_NEWEST_COUNT], np.concatenate([table[-_NEWEST_COUNT:], added])
+        sample = sample_single_rows(older, _OLDER_ROW_COUNT)
+        live_sample = _exclude_retracted(sample, tail)
+        accepted = AcceptedRows(
+            _exclude_retracted(newest, tail),
+            reader.read_vectors,
+            part_type.capacity,
+            live_sample,
+            _count_vectors(older) * len(live_sample) // max(len(sample), 1),
+        )
         indices = {station_id: index for index, station_id in enumerate(known_ids + new_ids)}
-        reference = accepted.fit_reference() if len(table) else None
-        return _Snapshot(head, tail, indices, accepted, reference)
+        reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None
+        return _Snapshot(head, tail, removal_state, table, added, indices, accepted, reference)
+
+    def _get_removal_state(self) -> tuple[int, int]:
+        return self._store.history.retracted_version, self._store.history.discard_count
+
+    def _is_recent(self, snapshot: _Snapshot) -> bool:
+        """More accepted rows would hardly change its reference, and none has been removed."""
+        vector_count = _count_vectors(self._store.history.get_table())
+        return (
+            snapshot.removal_state == self._get_removal_state()
+            and vector_count <= _MAX_REUSE_GROWTH * _count_vectors(snapshot.committed)
+        )
+
+    def _sample_station(self, snapshot: _Snapshot, station_id: str) -> Vectors:
+        _, indices = self._store.history.find_station_indices(station_id)
+        indices = indices[: indices.searchsorted(len(snapshot.committed))][-_NEWEST_COUNT:]
+        table = np.concatenate([snapshot.committed[indices], snapshot.added])
+        own = dataclasses.replace(snapshot.accepted, table=_exclude_retracted(table, snapshot.tail))
+        return own.sample_station(snapshot.station_indices[station_id])
 
     async def _update_snapshot(self, *, with_tail: bool) -> _Snapshot:
-        """Return a snapshot of the head, and of the current tail if that is needed."""
+        """Return a recent snapshot, or `with_tail` one of the current head and tail."""
         async with self._snapshot_lock:
             snapshot, get_head = self._snapshot, self._store.history.get_head
-            if snapshot and snapshot.reference and snapshot.head == get_head() and not with_tail:
+            if snapshot and snapshot.reference and not with_tail and self._is_recent(snapshot):
                 return snapshot
             reads = [keys.HEADS + self._name, keys.format_entry_prefix(self._name)]
             result = await self._coordinator.transact(reads=reads)
@@ -106,8 +166,10 @@ class Screen:
             snapshot, own_rows = await self._update_snapshot(with_tail=is_thorough), vectors[:0]
             if snapshot.reference is None:
                 return None
-            if is_thorough and (index := snapshot.station_indices.get(station_id)) is not None:
-                own_rows = await self._fetcher.read_locally(snapshot.accepted.sample_station, index)
+            if is_thorough and station_id in snapshot.station_indices:
+                own_rows = await self._fetcher.read_locally(
+                    self._sample_station, snapshot, station_id
+                )
             assessment = await asyncio.to_thread(
                 assess_upload, snapshot.reference, vectors, own_rows, influence
             )
@@ -152,7 +214,8 @@ def encode_approval(upload: Upload) -> dict[str, bytes]:
 
 def _describe_sole_station(snapshot: _Snapshot, station_id: str) -> str:
     """Nothing screens a part type's first contributor, so it may be the faulty one."""
-    indices = np.unique(snapshot.accepted.table["station_index"])
+    accepted = snapshot.accepted
+    indices = np.union1d(accepted.table["station_index"], accepted.older_sample["station_index"])
     station_ids = [name for name, index in snapshot.station_indices.items() if index == indices[0]]
     if len(indices) > 1 or station_ids == [station_id]:
         return ""

@@ -9,12 +9,12 @@ of these constants, and of the alternative rules.
 from __future__ import annotations
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
-from refbank.banks.contributions import ContributionTable
+from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable
 from refbank.server.review.outliers import Reference, select_evenly
 from refbank.vectors import VectorIds, Vectors
 
@@ -48,21 +48,25 @@ class Assessment:
 class AcceptedRows:
     """The rows of a part type that are acknowledged and not retracted."""
 
-    table: ContributionTable
+    table: ContributionTable  # the newest contributions
     read_vectors: Callable[[VectorIds], Vectors]
     capacity: int
+    # Single rows, drawn uniformly from the `older_row_count` rows of all other contributions.
+    older_sample: ContributionTable = field(default_factory=lambda: np.empty(0, CONTRIBUTION_DTYPE))
+    older_row_count: int = 0
 
     @property
     def cost_limit(self) -> float:
-        row_count = min(self.capacity, int(self.table["row_count"].sum()))
+        row_count = min(self.capacity, int(self.table["row_count"].sum()) + self.older_row_count)
         return min(max(_LIMIT_SHARE * row_count, _MIN_LIMIT), _MAX_LIMIT)
 
     def _sample_rows(
-        self, table: ContributionTable, windows: list[int], count: int
+        self, table: ContributionTable, windows: list[tuple[int, int]]
     ) -> tuple[Vectors, VectorIds]:
-        """Return up to `count` rows of each window of newest rows, and their station indices."""
+        """Return rows and their station indices: up to `count` of the newest `size` rows, for each
+        (size, count) of `windows`."""
         ends, rng = np.cumsum(table["row_count"]), np.random.default_rng(0)
-        offsets = [rng.choice(size, min(size, count), False) for size in windows]
+        offsets = [rng.choice(size, min(size, count), False) for size, count in windows]
         positions = int(table["row_count"].sum()) - 1 - np.unique(np.concatenate(offsets))[::-1]
         owners = table[(indices := np.searchsorted(ends, positions, side="right"))]
         vector_ids = owners["first_vector_id"] + owners["row_count"] - (ends[indices] - positions)
@@ -70,15 +74,24 @@ class AcceptedRows:
 
     def fit_reference(self) -> Reference | None:
         # A station cannot get a vote with the rows that its limit admits.
-        votes = self.table["station_index"] % _VOTE_COUNT
-        row_counts = np.bincount(votes, self.table["row_count"], _VOTE_COUNT)
-        has_vote = row_counts >= min(2 * self.cost_limit / _OUTLIER_ROW_COST, row_counts.max() / 2)
-        table = self.table[has_vote[votes]]
-        row_count = int(table["row_count"].sum())
-        recent_count = min(row_count, max(_REFERENCE_ROW_COUNT, row_count // 4), _RECENT_ROW_COUNT)
-        rows, stations = self._sample_rows(
-            table, [row_count, recent_count], _REFERENCE_ROW_COUNT // 2
+        votes, older_votes = (
+            t["station_index"] % _VOTE_COUNT for t in (self.table, self.older_sample)
         )
+        weight = self.older_row_count / max(len(older_votes), 1)
+        row_counts = np.bincount(votes, self.table["row_count"], _VOTE_COUNT)
+        row_counts = row_counts + weight * np.bincount(older_votes, minlength=_VOTE_COUNT)
+        has_vote = row_counts >= min(2 * self.cost_limit / _OUTLIER_ROW_COST, row_counts.max() / 2)
+        table, older = self.table[has_vote[votes]], self.older_sample[has_vote[older_votes]]
+        table_count, half = int(table["row_count"].sum()), _REFERENCE_ROW_COUNT // 2
+        row_count = table_count + round(weight * len(older))
+        recent_count = min(
+            table_count, max(_REFERENCE_ROW_COUNT, row_count // 4), _RECENT_ROW_COUNT
+        )
+        older_count = half * (row_count - table_count) // max(row_count, 1)
+        older_rows, older_stations = self._sample_rows(older, [(len(older), older_count)])
+        windows = [(table_count, half - older_count), (recent_count, half)]
+        rows, stations = self._sample_rows(table, windows)
+        rows, stations = np.concatenate([older_rows, rows]), np.append(older_stations, stations)
         samples = [rows[stations % _VOTE_COUNT == vote] for vote in range(_VOTE_COUNT)]
         return Reference.fit(samples, is_preliminary=row_count < _PRELIMINARY_ROW_COUNT)
 
@@ -86,7 +99,7 @@ class AcceptedRows:
         """Return a sample of the station's newest rows: too many for its limit to fill."""
         table = self.table[self.table["station_index"] == station_index]
         window = min(int(table["row_count"].sum()), 8 * _OWN_ROW_COUNT)
-        return self._sample_rows(table, [window], _OWN_ROW_COUNT)[0]
+        return self._sample_rows(table, [(window, _OWN_ROW_COUNT)])[0]
 
 
 def _assess_against(

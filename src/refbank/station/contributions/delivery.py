@@ -18,6 +18,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
 from refbank.protocol.manifests import Manifest
 from refbank.station.contributions.database import Database
+from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.lost_entries import rebuild_entry
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.quarantine import Neighborhood, Quarantine, measure_novelties
@@ -58,13 +59,12 @@ class Delivery:
         self.min_sequence = 1  # above every sequence that the ledger is known to hold
         self.receipts: list[Receipt] = []
 
-    def reconcile_ledger(self, head: Manifest | None) -> None:
+    def reconcile_ledger(self, ledger: LedgerReader, head: Manifest | None) -> None:
         """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
-        bank, self._head_version = self._bank, head.version if head else 0
-        listed = bank.list_contributions(self._station_id, head)
-        changed = bank.list_changes(self._station_id, self._head_version)
+        self._head_version = head.version if head else 0
+        listed = ledger.read_records(self._bank, self._station_id, head)
         # The digest also identifies an entry whose acknowledgement was lost.
-        records = {record.receipt.digest: record for record in listed + changed}
+        records = {record.receipt.digest: record for record in listed}
         self._apply_records(records, starts_sync=True)
         for entry_id in [
             e.entry_id for e in self._outbox.list_entries() if e.digest not in records

@@ -17,6 +17,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.database import Database, Properties
 from refbank.station.contributions.delivery import Delivery
+from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.recheck import invalidate_covers, score_uncovered
 from refbank.station.contributions.redundant_patches import (
@@ -59,6 +60,7 @@ class Synchronizer:
         self._database, self._reference_set, self._binding = database, reference_set, binding
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
         self._heads = heads
+        self._ledger = LedgerReader()
         self.last_error: RefbankError | None = None
 
     @contextmanager
@@ -87,7 +89,7 @@ class Synchronizer:
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
             cluster, head = self._binding.identity, bank.read_head()
-            delivery.reconcile_ledger(head)
+            delivery.reconcile_ledger(self._ledger, head)
             delivery.send_entries()
             self._outbox.expire_vectors(
                 started_at - limits.retention_seconds, limits.max_retained_bytes

@@ -140,7 +140,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     if has_line:
         faults |= replica_faults.list_faults_under_line(faults)
     for failpoint in list_failpoints():
-        if has_etcd or not failpoint.is_in_rejoin:
+        if (has_etcd or not failpoint.is_in_rejoin) and not failpoint.name.startswith("pack-"):
             for action in ("kill", "stop"):
                 fault = functools.partial(interrupt_at_failpoint, failpoint, action)
                 faults[f"{action}@{failpoint.name}"] = fault

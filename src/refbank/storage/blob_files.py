@@ -1,0 +1,54 @@
+"""An open blob: a whole file, or a range of a pack."""
+
+from __future__ import annotations
+
+import io
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from blake3 import blake3
+
+_READ_BYTES = 2**20
+
+
+@dataclass
+class BlobFile:
+    """For one thread. Its bytes are not verified. It outlives the deletion of its file."""
+
+    file: io.FileIO
+    offset: int
+    size: int
+    pack_name: str | None  # None for a loose blob
+
+    @classmethod
+    def open_file(cls, path: str, pack_name: str | None = None) -> BlobFile:
+        file = io.FileIO(path)
+        return cls(file, 0, os.fstat(file.fileno()).st_size, pack_name)
+
+    def close(self) -> None:
+        self.file.close()
+
+    def read_range(self, start: int, length: int) -> bytes:
+        """Return fewer than `length` bytes only at the end of the blob."""
+        if start >= self.size:
+            return b""
+        self.file.seek(self.offset + start)
+        return self.file.read(min(length, self.size - start))
+
+    def read_into(self, buffer: memoryview) -> None:
+        """Fill `buffer` from the start of the blob. One system call reads at most 2 GiB."""
+        self.file.seek(self.offset)
+        while buffer and (count := self.file.readinto(buffer)):
+            buffer = buffer[count:]
+
+    def read_chunks(self) -> Iterator[bytes]:
+        for start in range(0, self.size, _READ_BYTES):
+            if chunk := self.read_range(start, _READ_BYTES):
+                yield chunk
+
+    def compute_digest(self) -> str:
+        hasher = blake3()
+        for chunk in self.read_chunks():
+            hasher.update(chunk)
+        return hasher.hexdigest()

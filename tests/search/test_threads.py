@@ -74,7 +74,6 @@ def test_threads_do_not_repeat_reads_or_projections(bank):
 
 
 def test_any_thread_completes_the_search_before_the_others_start(bank):
-    """A node's pool starts a slice only when a core is free."""
     indexes, patches, expected = bank
     slice_counts = []
 
@@ -85,6 +84,26 @@ def test_any_thread_completes_the_search_before_the_others_start(bank):
     with redirect_threads(map_in_reverse):
         assert_array_equal(search_indexes(indexes, patches, thread_count=4), expected)
     assert max(slice_counts) == 4
+
+
+@pytest.mark.parametrize("repeat_count", [1, 6], ids=["one part", "merged parts"])
+@pytest.mark.parametrize("helper_count", [0, 3])
+def test_search_continues_on_any_thread_after_each_time_slice(bank, helper_count, repeat_count):
+    indexes, patches, expected = bank
+    results = []
+
+    def run_job(run_slice):
+        is_finished = False
+        while not is_finished:
+            helpers = [executor.submit(run_slice, 1e-9) for _ in range(helper_count)]
+            is_finished = run_slice(1e-9)
+            results.extend([is_finished, *(helper.result() for helper in helpers)])
+        assert executor.submit(run_slice, 1.0).result(), "a late thread finds it finished"
+
+    with ThreadPoolExecutor(3) as executor, redirect_threads(map, run_job):
+        actual = search_indexes(indexes, np.tile(patches, (repeat_count, 1)))
+    assert_array_equal(actual, np.tile(expected, repeat_count))
+    assert results.count(False) > 3
 
 
 def test_cancellation_at_any_moment_ends_all_threads_and_leaves_no_state(bank):

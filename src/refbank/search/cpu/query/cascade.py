@@ -30,14 +30,21 @@ from refbank.search.cpu.query.rounds import (
     list_members,
     select_cells,
 )
-from refbank.search.cpu.query.schedule import FINISHED, claim_tasks, complete_tasks, publish_step
+from refbank.search.cpu.query.schedule import (
+    FINISHED,
+    NEVER,
+    add_active_threads,
+    claim_tasks,
+    complete_tasks,
+    publish_step,
+)
 from refbank.search.cpu.query.workspace import (
     MEMBER_WORDS,
     SCHEDULE,
     SEARCH,
     use_slot_table,
 )
-from refbank.search.cpu.runtime.cancellation import poll_cancellation
+from refbank.search.cpu.runtime.cancellation import poll_cancellation, read_clock
 from refbank.search.cpu.runtime.compiler import (
     compile_entry_point,
     compile_function,
@@ -57,6 +64,7 @@ START_STEP, SELECT_STEP, WHOLE_STEP, PREPARE_STEP, SCAN_STEP = range(5)
 # For each step, the most tasks that a thread claims at once.
 CLAIM_LIMITS = 1, MEMBER_WORDS, 8, 16, BOX_LANES
 ALL_GROUPS = 2**62
+CLAIM_NANOSECONDS = 1_000_000  # of the tasks that a thread with a time slice claims at once
 
 _NEW_SCHEDULE = SCHEDULE.allocate(1)
 _NEW_SCHEDULE[["unclaimed", "incomplete", "task_count", "step"]] = 1, 1, 1, START_STEP
@@ -65,6 +73,10 @@ _NEW_SCHEDULE[["unclaimed", "incomplete", "task_count", "step"]] = 1, 1, 1, STAR
 def create_schedule() -> NDArray[Any]:
     """Return the `SCHEDULE` of a search that has not started."""
     return _NEW_SCHEDULE.copy()
+
+
+def is_finished(schedule: NDArray[Any]) -> bool:
+    return bool(schedule["unclaimed"][0] == FINISHED)
 
 
 @compile_inline
@@ -157,16 +169,22 @@ def _search_cells(search: StructPointer, start: int, end: int) -> None:
 
 @compile_entry_point
 def search_batch(argument: Any) -> None:
-    """Lower `distance` and set `row_id` of at most `BATCH_QUERIES` queries.
+    """Lower `distance` and set `row_id` of at most `MAX_BATCH_QUERIES` queries.
 
-    Any number of threads call it with the same schedule, and each returns when the search ends.
+    Any number of threads call it with the same schedule. Each returns when the search or its time
+    slice ends, and a later call on any thread continues the search.
     """
     search = view_struct(argument, SEARCH)
     schedule, search.workspace.queries = search.schedule, search.queries
-    while True:
-        start, end = claim_tasks(search)
+    now, stop_time, max_size = 0, NEVER, 1
+    if search.slice_nanoseconds:
+        now = read_clock()
+        stop_time = now + search.slice_nanoseconds
+    add_active_threads(schedule, 1)
+    while now < stop_time:
+        start, end = claim_tasks(search, max_size, stop_time)
         if start == end:
-            return
+            break
         if schedule.step == SELECT_STEP:
             select_cells(search, start, end)
         elif schedule.step != START_STEP:
@@ -177,3 +195,7 @@ def search_batch(argument: Any) -> None:
                 task_count = _plan_step(search)
             schedule.claim_limit = CLAIM_LIMITS[schedule.step]
             publish_step(schedule, task_count)
+        if stop_time != NEVER:
+            claimed_at, now = now, read_clock()
+            max_size = (end - start) * CLAIM_NANOSECONDS // (now - claimed_at + 1)
+    add_active_threads(schedule, -1)

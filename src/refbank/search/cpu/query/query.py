@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
@@ -15,12 +16,13 @@ from refbank.search.cpu.format.layout import SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices, sort_labels
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.indexing.strata import MIN_NORM, compute_norms
-from refbank.search.cpu.query.cascade import create_schedule, search_batch
+from refbank.search.cpu.query.cascade import create_schedule, is_finished, search_batch
 from refbank.search.cpu.query.deferral import NO_DEFERRAL, DeferredSearch
 from refbank.search.cpu.query.samples import SAMPLE_SIZES
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
 from refbank.search.cpu.query.workspace import (
     BATCH_QUERIES,
+    MAX_BATCH_QUERIES,
     QUERY,
     SEARCH,
     acquire_workspace,
@@ -28,7 +30,7 @@ from refbank.search.cpu.query.workspace import (
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.structs import Struct, create_struct
-from refbank.search.cpu.runtime.threads import map_in_threads, run_on_threads
+from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
 from refbank.vectors import Distances, Vectors
 
 # Each thread takes whole batches if there are this many for it. Otherwise, they share each batch.
@@ -158,13 +160,18 @@ class Search:
     ) -> None:
         useful_count = len(queries) * (scope.row_count + QUERY_COST_ROWS) // MIN_THREAD_PAIRS
         thread_count = max(1, min(thread_limit, useful_count))
-        workspaces = [acquire_workspace(scope.workspace_sizes) for _ in range(thread_count)]
+        min_sizes = (
+            *scope.workspace_sizes,
+            BATCH_QUERIES if len(queries) <= BATCH_QUERIES else MAX_BATCH_QUERIES,
+        )
+        sizes, workspace = acquire_workspace(min_sizes)
         search = create_struct(
             SEARCH,
-            workspace=workspaces[0][1],
-            shared=workspaces[0][1].get_field("shared"),
+            workspace=workspace,
+            shared=workspace.get_field("shared"),
             schedule=create_schedule(),
             thread_count=thread_count,
+            slice_nanoseconds=0,
             subindex_count=len(scope.partitions),
             subindexes=scope.subindexes,
             homes=scope.homes,
@@ -178,18 +185,18 @@ class Search:
             deferral=deferral,
             cancellation_flags=self._cancellation.flags,
         )
-        searches = [search, *(search.replace_pointer("workspace", w) for _, w in workspaces[1:])]
-        run_on_threads(
-            lambda number: searches[number].run_kernel(search_batch), thread_count, thread_limit
-        )
-        for sizes, workspace in reversed(workspaces):
-            release_workspace(sizes, workspace)
+        run_slice = partial(_run_slice, search, min_sizes, threading.get_ident())
+        if (run_job := get_job_runner()) is not None:
+            run_job(run_slice)
+        else:
+            run_on_threads(lambda _: run_slice(0.0), thread_count, thread_limit)
+        release_workspace(sizes, workspace)
 
     def _split_batches(self, scope: Scope, selection: Indices | None) -> Sequence[Indices | slice]:
         """Return batches of patches that are near each other, so that they share leaf reads."""
         count = len(self._patches if selection is None else selection)
         batch_count = -(-count // BATCH_QUERIES)
-        if batch_count <= 1:
+        if batch_count <= 1 or (count <= MAX_BATCH_QUERIES and get_job_runner()):
             return [slice(None)] if selection is None else [selection]
         if scope.cell_count == 1:
             batches = np.array_split(np.arange(count), batch_count)
@@ -244,6 +251,24 @@ class Search:
     def get_distances(self) -> Distances:
         """Return the distances, with infinity for the patches that have no row yet."""
         return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
+
+
+def _run_slice(search: Struct, min_sizes: tuple[int, ...], owner_id: int, seconds: float) -> bool:
+    """Run the kernel for `seconds`, or for 0 to its end. Return whether the search is finished.
+
+    Only the thread `owner_id` uses the workspace of `search`. Any other one borrows a workspace.
+    """
+    nanoseconds = int(1e9 * seconds)
+    if threading.get_ident() == owner_id:
+        own = search.replace_fields(slice_nanoseconds=nanoseconds) if nanoseconds else search
+        own.run_kernel(search_batch)
+    else:
+        sizes, workspace = acquire_workspace(min_sizes)
+        search.replace_fields(workspace=workspace, slice_nanoseconds=nanoseconds).run_kernel(
+            search_batch
+        )
+        release_workspace(sizes, workspace)
+    return is_finished(search.get_field("schedule"))
 
 
 def prepare_homes(scope: Scope, thread_count: int, cancellation: Cancellation) -> None:

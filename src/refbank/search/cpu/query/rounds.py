@@ -16,6 +16,7 @@ from refbank.search.cpu.format.projection import (
     ZERO,
 )
 from refbank.search.cpu.format.separators import bound_cells
+from refbank.search.cpu.query.schedule import count_threads
 from refbank.search.cpu.query.workspace import (
     MEMBER_WORDS,
 )
@@ -40,6 +41,7 @@ SLOT_COST = 128
 # A cell is split if it costs more than this share of one thread's part of the round, and enough to
 # repay two more steps.
 SPLIT_SHARE, MIN_SPLIT_COST = 0.125, 8192
+MAX_SLICED_COST = 250e3  # about 10 ms if nothing prunes; a costlier cell would overrun a time slice
 
 
 @compile_inline
@@ -202,7 +204,10 @@ def _move_split_cells(search: StructPointer, cell_count: int, counts: Pointer) -
             cost += BOX_LANES * count_groups(search.subindexes[active.subindex], active.cell)
         active.cost = cost * counts[active.column]
         total_cost += active.cost
-    limit = max(SPLIT_SHARE * total_cost / search.thread_count, MIN_SPLIT_COST)
+    thread_count = count_threads(search)
+    limit = max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST)
+    if thread_count == 1 or (search.slice_nanoseconds and limit > MAX_SLICED_COST):
+        limit = MAX_SLICED_COST
     for index in range(cell_count):
         if cells[index].cost > limit:
             _copy_cell(cells[index], search.shared.split_cells[schedule.split_count])
@@ -241,7 +246,7 @@ def list_cells(search: StructPointer) -> int:
                 active.is_seed_only = is_deferred or search.is_seed_only != 0
         first_column += subindex.center_codes.block_count * LEAF_ROWS
     schedule.split_count = 0
-    if search.thread_count > 1:
+    if search.thread_count > 1 or search.slice_nanoseconds:
         return int(_move_split_cells(search, cell_count, counts))
     return cell_count
 

@@ -38,12 +38,12 @@ from refbank.search.cpu.runtime.structs import (
 )
 
 BATCH_QUERIES = 1024
-MEMBER_WORDS = BATCH_QUERIES // 64
+MAX_BATCH_QUERIES = 10_240  # for the parts that a node merges, which then share each cell's reads
+MEMBER_WORDS = MAX_BATCH_QUERIES // 64
 # Each queue is processed when it reaches its threshold.
 VISIT_THRESHOLD = 128
 VISITOR_THRESHOLD = 16 * BATCH_QUERIES
 CANDIDATE_THRESHOLD = 512
-_CANDIDATE_CAPACITY = CANDIDATE_THRESHOLD + BATCH_QUERIES * LEAF_ROWS
 
 # Other threads read the distance and the bound without the lock. Every earlier value is valid.
 QUERY = StructType(
@@ -138,13 +138,14 @@ SHARED = StructType(
     split_members=CPointer(int64),  # the queries of the current split cell
     slot_table=SLOT_TABLE,
 )
-# The progress of a search. All fields are int64; see `schedule.py` for the first four.
+# The progress of a search. All fields are int64; see `schedule.py` for the first five.
 SCHEDULE = StructType(
     "Schedule",
     unclaimed=int64,
     incomplete=int64,
     task_count=int64,
     claim_limit=int64,
+    active_count=int64,  # threads that are in the kernel
     step=int64,
     round_index=int64,
     open_count=int64,
@@ -194,7 +195,8 @@ SEARCH = StructType(
     workspace=WORKSPACE,
     shared=SHARED,
     schedule=SCHEDULE,
-    thread_count=int64,
+    thread_count=int64,  # that the search expects; more may join
+    slice_nanoseconds=int64,  # after which a thread leaves the kernel, or 0
     subindex_count=int64,
     subindexes=SUBINDEX,
     homes=HOMES,
@@ -225,7 +227,7 @@ def get_slot_stage(
 ) -> StructPointer:
     """Return the `SLOT_STAGE` of a slot that was projected into `cell`."""
     first_axis, axis_count = get_stage_axes(cell, stage)
-    start = BATCH_QUERIES * (SLOT_STAGE_BYTES * stage + first_axis)
+    start = MAX_BATCH_QUERIES * (SLOT_STAGE_BYTES * stage + first_axis)
     start += slot_index * (SLOT_STAGE_BYTES + axis_count)
     return cast_pointer(workspace.slot_stages + start, SLOT_STAGE)
 
@@ -240,26 +242,29 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
     return slot.limit + error * (slot.slope + error)
 
 
-def _allocate_workspace(width: int, column_count: int, plane_column_count: int) -> Struct:
+def _allocate_workspace(
+    width: int, column_count: int, plane_column_count: int, query_count: int
+) -> Struct:
     stage_bytes = MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width
+    candidate_count = CANDIDATE_THRESHOLD + query_count * LEAF_ROWS
     table = create_struct(
         SLOT_TABLE,
-        slots=SLOT.allocate(BATCH_QUERIES),
-        points=allocate_aligned(BATCH_QUERIES * PANEL_AXES, np.float32),
-        stages=allocate_aligned(BATCH_QUERIES * stage_bytes, np.int8),
-        offsets=allocate_aligned(BATCH_QUERIES * width, np.int8),
-        group_bounds=allocate_aligned(BATCH_QUERIES * plane_column_count, np.float32),
+        slots=SLOT.allocate(query_count),
+        points=allocate_aligned(query_count * PANEL_AXES, np.float32),
+        stages=allocate_aligned(MAX_BATCH_QUERIES * stage_bytes, np.int8),
+        offsets=allocate_aligned(query_count * width, np.int8),
+        group_bounds=allocate_aligned(query_count * plane_column_count, np.float32),
     )
     shared = create_struct(
         SHARED,
-        open_queries=allocate_aligned(BATCH_QUERIES, np.int64),
-        center_scores=allocate_aligned(BATCH_QUERIES * column_count, np.float32),
+        open_queries=allocate_aligned(query_count, np.int64),
+        center_scores=allocate_aligned(query_count * column_count, np.float32),
         radii=allocate_aligned(column_count, np.float32),
         cell_members=allocate_aligned(3 * MEMBER_WORDS * column_count, np.int64),
         member_counts=allocate_aligned(column_count, np.int64),
         whole_cells=ACTIVE_CELL.allocate(column_count),
         split_cells=ACTIVE_CELL.allocate(column_count),
-        split_members=allocate_aligned(BATCH_QUERIES + 1, np.int64),
+        split_members=allocate_aligned(query_count + 1, np.int64),
         slot_table=table,
     )
     return create_struct(
@@ -268,7 +273,7 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         shared=shared,
         queries=QUERY.allocate(0),
         center_buffers=allocate_center_buffers(width),
-        members=allocate_aligned(BATCH_QUERIES + 1, np.int64),
+        members=allocate_aligned(query_count + 1, np.int64),
         projection=allocate_projection(width),
         slot_table=table,
         slots=table.get_field("slots"),
@@ -277,25 +282,25 @@ def _allocate_workspace(width: int, column_count: int, plane_column_count: int) 
         slot_offsets=table.get_field("offsets"),
         group_bounds=table.get_field("group_bounds"),
         is_first_segment=True,
-        best_candidates=allocate_aligned(BATCH_QUERIES, np.int32),
+        best_candidates=allocate_aligned(query_count, np.int32),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
-        query_components=allocate_aligned(BATCH_QUERIES, np.int32),
-        query_order=allocate_aligned(BATCH_QUERIES, np.int32),
+        query_components=allocate_aligned(query_count, np.int32),
+        query_order=allocate_aligned(query_count, np.int32),
         component_ends=allocate_aligned(plane_column_count, np.int32),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
-        slot_numbers=np.arange(BATCH_QUERIES + 16, dtype=np.int32),
-        group_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
-        group_slots=allocate_aligned(BATCH_QUERIES + 16, np.int32),
-        leaf_masks=allocate_aligned(BATCH_QUERIES + 16, np.int32),
+        slot_numbers=np.arange(query_count + 16, dtype=np.int32),
+        group_masks=allocate_aligned(query_count + 16, np.int32),
+        group_slots=allocate_aligned(query_count + 16, np.int32),
+        leaf_masks=allocate_aligned(query_count + 16, np.int32),
         visits=VISIT.allocate(VISIT_THRESHOLD + BOX_LANES),
-        visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * BATCH_QUERIES + 16, np.int32),
-        scan_sums=allocate_aligned(BATCH_QUERIES * LEAF_ROWS, np.float32),
-        row_masks=allocate_aligned(BATCH_QUERIES, np.int64),
+        visitors=allocate_aligned(VISITOR_THRESHOLD + BOX_LANES * query_count + 16, np.int32),
+        scan_sums=allocate_aligned(query_count * LEAF_ROWS, np.float32),
+        row_masks=allocate_aligned(query_count, np.int64),
         leaf_residuals=allocate_aligned(len(RESIDUAL.fields) * LEAF_ROWS, np.float32),
         leaf_nibbles=allocate_aligned(width * LEAF_ROWS, np.uint8),
-        candidates=CANDIDATE.allocate(_CANDIDATE_CAPACITY),
-        survivors=allocate_aligned(BATCH_QUERIES + 16, np.int32),
-        pending=allocate_aligned(_CANDIDATE_CAPACITY, np.int32),
+        candidates=CANDIDATE.allocate(candidate_count),
+        survivors=allocate_aligned(query_count + 16, np.int32),
+        pending=allocate_aligned(candidate_count, np.int32),
     )
 
 

@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import sys
+import time
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 from refbank.errors import UnavailableError
 from refbank.search.cpu.runtime.atomics import load_atomically
 from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.simd import INT32, emit_call
+from refbank.search.cpu.runtime.simd import INT32, INT64, emit_call
 from refbank.search.cpu.runtime.structs import StructPointer
 
 CANCELLED_FLAG, PAUSED_FLAG = range(2)
@@ -61,6 +63,22 @@ def sleep_microseconds(typing_context: Any, duration: Any) -> Any:
         return context.get_dummy_value()
 
     return types.void(types.int32), generate_code
+
+
+@intrinsic
+def read_clock(typing_context: Any) -> Any:
+    """Return the monotonic time in nanoseconds. Windows runs no node, so it has no time slices."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        if sys.platform == "win32":
+            return INT64(0)
+        timespec = cgutils.alloca_once(builder, ir.ArrayType(INT64, 2))
+        emit_call(builder, "clock_gettime", INT32, INT32(time.CLOCK_MONOTONIC), timespec)
+        fields = builder.load(timespec)
+        seconds, nanoseconds = builder.extract_value(fields, 0), builder.extract_value(fields, 1)
+        return builder.add(builder.mul(seconds, INT64(10**9)), nanoseconds)
+
+    return types.int64(), generate_code
 
 
 @compile_inline

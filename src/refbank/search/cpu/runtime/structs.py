@@ -91,12 +91,14 @@ class Struct:
         """Return the array or number that field `name` of the first record was created from."""
         return self._records[0][name]
 
-    def replace_pointer(self, name: str, target: Struct) -> Struct:
-        """Return a copy of a single record, whose field `name` points to `target`."""
+    def replace_fields(self, **fields: Struct | int) -> Struct:
+        """Return a copy of a single record with other `fields`."""
         copy = Struct.__new__(Struct)
-        copy._type, copy._records = self._type, [self._records[0] | {name: target}]
+        copy._type, copy._records = self._type, [self._records[0] | fields]
         copy._bytes = self._bytes.copy()
-        copy._bytes.view(self._type.record_dtype)[name] = target.address
+        record = copy._bytes.view(self._type.record_dtype)
+        for name, value in fields.items():
+            record[name] = value.address if isinstance(value, Struct) else value
         return copy
 
     def run_kernel(self, kernel: Kernel) -> None:

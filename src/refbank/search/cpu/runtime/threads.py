@@ -15,6 +15,10 @@ MIN_THREAD_ROWS = 2048
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+# Works on a job for about the given seconds, and returns whether the job is finished. Any number of
+# threads may call it, also at the same time and after the job has finished.
+Slice = Callable[[float], bool]
+JobRunner = Callable[[Slice], None]  # returns once one of the calls has returned True
 
 _pools = threading.local()
 
@@ -38,7 +42,7 @@ def map_in_threads(
     return list(map_items(function, items))
 
 
-def run_on_threads(function: Callable[[int], None], call_count: int, thread_count: int) -> None:
+def run_on_threads(function: Callable[[int], object], call_count: int, thread_count: int) -> None:
     """Call `function(number)` concurrently for each number below `call_count` <= `thread_count`.
 
     The calls share one job, which any of them can complete. Those that have not started by then
@@ -57,13 +61,23 @@ def run_on_threads(function: Callable[[int], None], call_count: int, thread_coun
 
 
 @contextmanager
-def redirect_threads(map_items: Callable[..., Iterable[Any]]) -> Iterator[None]:
-    """Run the calling thread's parallel work through `map_items` instead of its own pool."""
-    previous, _pools.map_items = getattr(_pools, "map_items", None), map_items
+def redirect_threads(
+    map_items: Callable[..., Iterable[Any]], run_job: JobRunner | None = None
+) -> Iterator[None]:
+    """Run the calling thread's parallel work through `map_items` instead of its own pool.
+
+    With `run_job`, its searches run in time slices, on whichever threads that function chooses.
+    """
+    previous = getattr(_pools, "map_items", None), get_job_runner()
+    _pools.map_items, _pools.run_job = map_items, run_job
     try:
         yield
     finally:
-        _pools.map_items = previous
+        _pools.map_items, _pools.run_job = previous
+
+
+def get_job_runner() -> JobRunner | None:
+    return getattr(_pools, "run_job", None)
 
 
 def run_in_ranges(

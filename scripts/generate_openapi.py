@@ -25,7 +25,7 @@ from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
-from refbank.server.api import administration, contributions, scores, stations, versions
+from refbank.server.api import administration, contributions, part_types, scores, stations, versions
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
@@ -218,18 +218,38 @@ OPERATIONS = {
         Content("The blob. The caller must check its BLAKE3 digest."),
     ),
     "list_part_types": Operation("List the part types.", list[messages.PartType]),
-    "get_part_type": Operation("Read a part type.", messages.PartType),
+    "get_part_type": Operation(
+        "Read a part type.", messages.PartType, query=part_types.LookupQuery
+    ),
     "create_part_type": Operation(
         "Create a part type, or return it if it exists with the same parameters.",
         messages.PartType,
         messages.PartTypeRequest,
-        administration.RestoreQuery,
+        part_types.CreationQuery,
     ),
     "configure_part_type": Operation(
         "Replace a part type's settings.",
         messages.PartType,
         messages.PartTypeSettings,
-        administration.RestoreQuery,
+        part_types.RestoreQuery,
+    ),
+    "resize_part_type": Operation(
+        "Change the capacity. Every later version has it, and one is published at once.",
+        messages.PartType,
+        messages.CapacityRequest,
+    ),
+    "retire_part_type": Operation("Stop uploads and scoring; keep all data.", messages.PartType),
+    "reactivate_part_type": Operation("Undo a retirement.", messages.PartType),
+    "delete_part_type": Operation(
+        "Delete a part type with all of its data, for good.",
+        messages.Tombstone,
+        query=part_types.DeletionQuery,
+    ),
+    "list_deleted_part_types": Operation(
+        "List the tombstones, oldest first.", list[messages.Tombstone]
+    ),
+    "restore_tombstone": Operation(
+        "Record a deletion from a backup.", messages.Tombstone, messages.Tombstone
     ),
     "get_status": Operation("Read the problems, nodes and part types.", messages.ClusterStatus),
     "get_metrics": Operation(
@@ -274,6 +294,9 @@ PARAMETER_DESCRIPTIONS = {
     "top_count": "Compute only this many of the largest distances.",
     "threshold": "Compute only the distances above it. The others are proved not to exceed it.",
     "extractor_id": "Required if the part type has one, and must equal it.",
+    "part_type_id": "The request is refused if the name has another ID. Scores, uploads and heads "
+    "require it once a name has been reused.",
+    "restored_id": "With is_restored, the part_type_id in the backup.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
     "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row; "
     "1e30 if it is unknown.",

@@ -58,7 +58,7 @@ def test_radius_is_within_certified_factor_of_optimum(
 
 @pytest.mark.parametrize("max_run_size", [8, 200, cells.MAX_RUN_SIZE])
 @pytest.mark.parametrize("seed", range(12))
-def test_random_histories_with_ties_retractions_and_capacity_growth(
+def test_random_histories_with_ties_retractions_and_capacity_changes(
     create_bank, monkeypatch, seed, max_run_size
 ):
     monkeypatch.setattr(cells, "MAX_RUN_SIZE", max_run_size)
@@ -73,6 +73,8 @@ def test_random_histories_with_ties_retractions_and_capacity_growth(
             retracted_ids = [*bank.member_ids[::3], bank.state.vector_count]
         if version == 6:
             bank.capacity += 9
+        if version in (2, 7):
+            bank.capacity = int(rng.integers(1, bank.capacity))
         bank.merge(*contributions.round(seed % 2 * 6), retracted_ids=retracted_ids)
 
 
@@ -271,7 +273,7 @@ def test_inputs_from_another_bank_are_refused(arguments, position, corrupt, mess
 
 @pytest.mark.parametrize(
     "options",
-    [{"capacity": 2}, {"epsilon": -0.1}, {"epsilon": np.nan}, {"retracted_vector_ids": [6]}],
+    [{"capacity": 0}, {"epsilon": -0.1}, {"epsilon": np.nan}, {"retracted_vector_ids": [6]}],
 )
 def test_invalid_options_are_refused(arguments, options):
     with pytest.raises(InvalidInputError, match=next(iter(options))):

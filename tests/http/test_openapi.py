@@ -138,6 +138,13 @@ def test_every_operation_answers_as_described(
     call("remove_member", node_id=member.node_id)
 
     call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])
+    call("create_part_type", {"dimension": 16}, part_type="hood")
+    call("resize_part_type", {"capacity": 30}, part_type="hood")
+    call("retire_part_type", part_type="hood")
+    call("reactivate_part_type", part_type="hood")
+    tombstone = call("delete_part_type", part_type="hood", part_type_id="hood")
+    assert call("list_deleted_part_types") == [call("restore_tombstone", tombstone)]
+
     call("begin_restore")
     call("retract_contribution", {"reason": "test"}, **door, contribution_id="0" * 32)
     assert len(call("list_unmatched_retractions", **door)) == 1

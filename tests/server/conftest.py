@@ -17,6 +17,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.peers import NodeState
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
@@ -71,7 +72,8 @@ class GroupNode:
         self.is_up = self.is_admitted = True
         self.catalog = Catalog(directory / "catalog", members)
         self.coordinator = Coordinator(self.catalog, self, store, store_has_quorum=False)
-        self.archive = Archive("p", PartTypeStore(directory), self.coordinator, None)
+        fenced = FencedCoordinator(self.coordinator, "p", "p")
+        self.archive = Archive("p", PartTypeStore(directory), fenced, None)
         self.blobs = self.archive.store.blobs
         self._backlog = SimpleNamespace(
             admit_upload=AsyncMock(),
@@ -80,7 +82,7 @@ class GroupNode:
         )
         self.ingest = Ingest(
             self.archive,
-            self.coordinator,
+            fenced,
             self._backlog,
             ReceiptSigner(lambda: SigningKey("secret")),
         )
@@ -129,7 +131,7 @@ class GroupNode:
         return (await self.coordinator.store.transact(reads=[key])).records.get(key)
 
     async def take_lease(self):
-        lease = Lease(self.coordinator, "p")
+        lease = Lease(self.archive.coordinator, "p")
         assert await lease.acquire(await self.read_record(keys.LEASES + "p"))
         return lease
 

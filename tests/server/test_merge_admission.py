@@ -99,7 +99,12 @@ def test_only_a_large_backlog_is_sampled():
 def admit_upload():
     """Admit to a full bank on 2 cores, with a sampler that reports the given cost."""
     head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
-    backlog = Backlog(SimpleNamespace(catalog=SimpleNamespace(heads={"p": head})), 2)
+    backlog = Backlog(
+        SimpleNamespace(
+            catalog=SimpleNamespace(heads={"p": head}, add_removal_listener=lambda _: None)
+        ),
+        2,
+    )
     archive = AsyncMock(part_type=PART_TYPE)
     archive.name = "p"
 

@@ -19,7 +19,7 @@ def test_corruption_found_during_a_complete_repair_causes_another(tmp_path):
         assert not store.blobs.verify(digest)
         return TransactionResult(True, 1, {})
 
-    part_types = {"a": SimpleNamespace(settings=PartTypeSettings(), group="main")}
+    part_types = {"a": SimpleNamespace(settings=PartTypeSettings(), group="main", part_type_id="a")}
     coordinator = SimpleNamespace(
         catalog=SimpleNamespace(
             heads={}, position=(0, 0), part_types=part_types, list_group=lambda _: []

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -13,7 +13,8 @@ from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Credential, PartType
+from refbank.protocol.messages import Credential, PartType, Tombstone
+from refbank.protocol.part_type_ids import parse_generation
 from refbank.storage.blobs import BlobStore
 from refbank.system.files import lock_directory, read_checked_file, write_checked_file
 
@@ -35,12 +36,39 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     authority_digest: str | None = None  # of the cluster's CA certificate, if the client had one
     cluster: ClusterIdentity | None = None  # None if release 0.2.0 wrote the backup
     receipt_keys: tuple[str, ...] = ()  # public keys that verify the signatures of receipts
+    tombstones: tuple[Tombstone, ...] = ()
+    # Their part types have tombstones. The blobs stay, so that a mistaken deletion can be undone.
+    deleted_entries: tuple[BackupEntry, ...] = ()
 
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores this backup."""
         if self.cluster is None:
             return (Ancestor(cluster_id=None, authority_digest=self.authority_digest),)
         return self.cluster.list_lineage()
+
+
+def undelete_entries(
+    index: BackupIndex, part_type_ids: Collection[str], skipped_names: Collection[str]
+) -> BackupIndex:
+    """Return `index` with those deleted part types, and without the current `skipped_names`."""
+    deleted = {entry.part_type.part_type_id: entry for entry in index.deleted_entries}
+    entries = {entry.part_type.name: entry for entry in index.entries}
+    for name in dict.fromkeys(skipped_names):
+        if entries.pop(name, None) is None:
+            raise InvalidInputError(f"the backup has no part_type={name!r}")
+    for part_type_id in dict.fromkeys(part_type_ids):
+        if (entry := deleted.get(part_type_id)) is None:
+            raise InvalidInputError(
+                f"the backup has no deleted part_type_id={part_type_id!r}, only {sorted(deleted)}"
+            )
+        if (name := entry.part_type.name) in entries:
+            raise InvalidInputError(
+                f"cannot undelete part_type_id={part_type_id!r}: its name has been reused; "
+                "add --skip with the name"
+            )
+        entries[name] = entry
+    tombstones = tuple(t for t in index.tombstones if t.part_type_id not in part_type_ids)
+    return msgspec.structs.replace(index, entries=tuple(entries.values()), tombstones=tombstones)
 
 
 def lock_backup(directory: Path) -> AbstractContextManager[None]:
@@ -61,8 +89,13 @@ def write_backup_index(directory: Path, index: BackupIndex) -> None:
     write_checked_file(directory / INDEX_NAME, msgspec.json.encode(index))
 
 
-def open_backup_blobs(directory: Path, part_type: str) -> BlobStore:
-    return open_blob_store(directory / "part-types" / validate_name(part_type, "part_type"))
+def get_backup_path(directory: Path, name: str, part_type_id: str) -> Path:
+    parse_generation(validate_name(name, "part_type"), part_type_id)
+    return directory / "part-types" / part_type_id
+
+
+def open_backup_blobs(directory: Path, name: str, part_type_id: str | None = None) -> BlobStore:
+    return open_blob_store(get_backup_path(directory, name, part_type_id or name))
 
 
 def iterate_permanent_blobs(blobs: BlobStore, head_digest: str) -> Iterator[str]:

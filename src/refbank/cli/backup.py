@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import shutil
+import sys
 import time
 from pathlib import Path
 from typing import Annotated
@@ -13,6 +15,7 @@ from refbank.banks.backup import (
     INDEX_NAME,
     BackupEntry,
     BackupIndex,
+    get_backup_path,
     iterate_permanent_blobs,
     lock_backup,
     open_backup_blobs,
@@ -31,6 +34,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
 BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
@@ -69,6 +73,13 @@ def _list_receipt_keys(client: Client) -> tuple[str, ...]:
         return ()
 
 
+def _list_tombstones(client: Client) -> tuple[Tombstone, ...]:
+    try:
+        return tuple(client.list_deleted_part_types())
+    except NotFoundError:  # A node of release 0.3.0 has no such endpoint.
+        return ()
+
+
 def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool) -> None:
     def download_blob(digest: str) -> None:
         download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
@@ -89,8 +100,7 @@ def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool
                 download_blob(error.digest)
 
 
-def _delete_superseded_blobs(directory: Path, head: Manifest) -> None:
-    blobs = open_backup_blobs(directory, head.part_type)
+def _delete_superseded_blobs(blobs: BlobStore, head: Manifest) -> None:
     kept = {*iterate_permanent_blobs(blobs, head.digest), *head.list_recomputable_blobs()}
     for digest in set(blobs.list_digests()) - kept:
         blobs.delete(digest)
@@ -101,18 +111,26 @@ def run_backup_command(
     verify: Annotated[
         bool, typer.Option("--verify", help="Also check the earlier copies, and repair them.")
     ] = False,
+    prune_deleted: Annotated[
+        bool, typer.Option("--prune-deleted", help="Also delete the copies of deleted part types.")
+    ] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Copy a running cluster's published versions. A later run copies only what is new."""
     with open_client(config) as client, lock_backup(directory):
         stored = read_backup_index(directory) if (directory / INDEX_NAME).exists() else None
-        previous, identity = stored.entries if stored else (), client.fetch_cluster_identity()
+        identity = client.fetch_cluster_identity()
         if stored and stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
             raise ConflictError(
                 f"{directory} holds a backup of another cluster: this is "
                 f"{describe_foreign_cluster(stored.cluster, identity)}; use a new directory"
             )
+        tombstones = _list_tombstones(client)
+        deleted_ids = {tombstone.part_type_id for tombstone in tombstones}
+        stored_entries = (*stored.entries, *stored.deleted_entries) if stored else ()
+        deleted = [e for e in stored_entries if e.part_type.part_type_id in deleted_ids]
+        previous = [entry for entry in stored_entries if entry not in deleted]
         for entry in previous:
             if entry.digest is not None and not has_version(client, entry):
                 raise ConflictError(
@@ -122,11 +140,14 @@ def run_backup_command(
         credentials = tuple(client.list_credentials())
         created_at, entries, heads = time.time(), [], []
         for part_type in client.list_part_types():
+            if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
+                raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
             version, digest = 0, None
             if (head := find_manifest(client, part_type.name)) is not None:
-                _copy_version(client, open_backup_blobs(directory, part_type.name), head, verify)
+                blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
+                _copy_version(client, blobs, head, verify)
                 version, digest = head.version, head.digest
-                heads.append(head)
+                heads.append((blobs, head))
             entries.append(BackupEntry(part_type=part_type, version=version, digest=digest))
         index = BackupIndex(
             created_at=created_at,
@@ -135,14 +156,30 @@ def run_backup_command(
             authority_digest=read_authority_digest(config),
             cluster=identity,
             receipt_keys=_list_receipt_keys(client),
+            tombstones=tombstones,
+            deleted_entries=() if prune_deleted else tuple(deleted),
         )
+        # A head that was read after a deletion may be that of the name's next part type.
+        if _list_tombstones(client) != tombstones:
+            raise UnavailableError("a part type was deleted during the backup; retry")
         if classify_cluster(identity, client.get_cluster_identity()) != "same":
             raise UnavailableError("the cluster was restored during the backup; retry")
         if omitted := {e.part_type.name for e in previous if e.digest} - {
-            h.part_type for h in heads
+            h.part_type for _, h in heads
         }:
             raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
         write_backup_index(directory, index)
-        for head in heads:
-            _delete_superseded_blobs(directory, head)
+        for blobs, head in heads:
+            _delete_superseded_blobs(blobs, head)
+        for tombstone in tombstones if prune_deleted else ():
+            if (
+                path := get_backup_path(directory, tombstone.name, tombstone.part_type_id)
+            ).exists():
+                shutil.rmtree(path)
+    for entry in index.deleted_entries:
+        print(
+            f"note: the backup keeps the deleted part_type_id={entry.part_type.part_type_id!r} for "
+            "`refbank restore --undelete`; --prune-deleted frees its space",
+            file=sys.stderr,
+        )
     print_index(index, as_json)

@@ -17,7 +17,7 @@ COMMANDS = {
     "demo": ("demo.command:run_demo", "Run the whole main job on a temporary local cluster."),
     "cluster": ("cluster:application", "Start a local cluster, or configure separate machines."),
     "node": ("node:run_node_command", "Run one node."),
-    "part-type": ("part_type:application", "Create, list and configure part types."),
+    "part-type": ("part_type:application", "Create, configure, retire and delete part types."),
     "station": ("station:application", "Serve a station over HTTP, and explain its verdicts."),
     "contribute": ("contribute:contribute_file", "Upload a .npy file of normal vectors."),
     "score": ("score:score_file", "Score the patches in a .npy file."),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -16,10 +17,11 @@ from refbank.cli.options import (
     PartTypeArgument,
     open_client,
 )
-from refbank.cli.output import print_json, print_records
+from refbank.cli.output import format_time, print_fields, print_json, print_records
+from refbank.cli.selection import YesOption, confirm_action
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError
-from refbank.protocol.messages import DEFAULT_CAPACITY, DEFAULT_EPSILON, PartType
+from refbank.protocol.messages import DEFAULT_CAPACITY, DEFAULT_EPSILON, PartType, Tombstone
 
 application = typer.Typer()
 
@@ -39,6 +41,8 @@ def _print_part_types(part_types: Sequence[PartType]) -> None:
             "Shards/node": lambda p: p.settings.max_shards_per_node,
             "Sites": lambda p: p.settings.sites,
             "Pinned": lambda p: p.settings.pinned_versions,
+            "ID": lambda p: p.part_type_id,
+            "Retired": lambda p: p.is_retired,
         },
         part_types,
     )
@@ -84,11 +88,112 @@ def create_part_type(
     _print_part_type(part_type, as_json)
 
 
+def _print_tombstones(tombstones: Sequence[Tombstone]) -> None:
+    print_records(
+        {
+            "Name": lambda t: t.name,
+            "ID": lambda t: t.part_type_id,
+            "Last version": lambda t: t.last_version,
+            "Deleted": lambda t: format_time(t.deleted_at),
+            "By": lambda t: t.deleted_by,
+        },
+        tombstones,
+    )
+
+
 @application.command("list")
-def list_part_types(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False) -> None:
+def list_part_types(
+    deleted: Annotated[
+        bool, typer.Option("--deleted", help="List the deleted part types instead.")
+    ] = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
     """List all part types."""
     with open_client(config) as client:
-        (print_json if as_json else _print_part_types)(client.list_part_types())
+        if deleted:
+            (print_json if as_json else _print_tombstones)(client.list_deleted_part_types())
+        else:
+            (print_json if as_json else _print_part_types)(client.list_part_types())
+
+
+@application.command("resize")
+def resize_part_type(
+    name: PartTypeArgument,
+    capacity: Annotated[int, typer.Option(help="Maximum rows in the bank.")],
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Change the capacity, and wait for the first version that is certified for it.
+
+    A smaller bank gives larger distances, so stations may then need a recalibration.
+    """
+    with open_client(config) as client:
+        head = client.resize_part_type(name, capacity)
+    if as_json:
+        print_json(head)
+    elif head is None:
+        print(f"{name} has no version yet; its first one will have capacity {capacity}.")
+    else:
+        print_fields(
+            {
+                "Version": head.version,
+                "Capacity": head.capacity,
+                "Rows": head.row_count,
+                "Coverage radius": head.coverage_radius,
+                "Certified factor": head.certified_factor,
+            }
+        )
+
+
+@application.command("retire")
+def retire_part_type(
+    name: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+) -> None:
+    """Stop uploads and scoring, and free the nodes' memory. All data stays."""
+    with open_client(config) as client:
+        _print_part_type(client.retire_part_type(name), as_json)
+
+
+@application.command("reactivate")
+def reactivate_part_type(
+    name: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+) -> None:
+    """Undo `retire`."""
+    with open_client(config) as client:
+        _print_part_type(client.reactivate_part_type(name), as_json)
+
+
+def _preview_deletion(client: Client, part_type: PartType) -> None:
+    heads = client.list_manifests(part_type.name, limit=1)
+    reports = client.list_station_reports(part_type.name)
+    open_ids = [received.station_id for received in reports if not received.report.is_closed]
+    print(
+        f"{part_type.part_type_id} has version {heads[0].version if heads else 0} with "
+        f"{heads[0].contribution_count if heads else 0} contributions. Open stations, which will "
+        f"stop inspecting: {', '.join(open_ids) or 'none'}.",
+        file=sys.stderr,
+    )
+
+
+@application.command("delete")
+def delete_part_type(
+    name: PartTypeArgument,
+    yes: YesOption = False,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Delete a part type with all of its contributions and versions, and free its disk."""
+    with open_client(config) as client:
+        part_type = client.get_part_type(name)
+        if not yes:
+            _preview_deletion(client, part_type)
+            confirm_action(f"delete part type {name} with all of its data")
+        tombstone = client.delete_part_type(name, part_type_id=part_type.part_type_id)
+    if as_json:
+        print_json(tombstone)
+    else:
+        _print_tombstones([tombstone])
 
 
 @application.command("configure")

@@ -20,6 +20,7 @@ from refbank.banks.backup import (
     iterate_permanent_blobs,
     open_backup_blobs,
     read_backup_index,
+    undelete_entries,
 )
 from refbank.banks.store import read_manifest
 from refbank.cli.backup import (
@@ -38,7 +39,7 @@ from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.messages import Credential
+from refbank.protocol.messages import Credential, Tombstone
 from refbank.storage.blobs import MissingBlobError
 
 _CONCURRENT_UPLOAD_COUNT = 4
@@ -50,7 +51,7 @@ def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[st
     """Return the entry's permanent blobs, and the recomputable ones that the backup holds."""
     if entry.digest is None:
         return [], []
-    blobs = open_backup_blobs(directory, entry.part_type.name)
+    blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
     try:
         permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
         for digest in permanent:
@@ -66,7 +67,7 @@ def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[st
 
 async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
     name, (permanent, recomputable) = entry.part_type.name, _list_blobs(directory, entry)
-    blobs = open_backup_blobs(directory, name)
+    blobs = open_backup_blobs(directory, name, entry.part_type.part_type_id)
     missing = await restore.find_missing_blobs(name, permanent + recomputable)
     with create_progress() as progress:
         remaining = iter(progress.track(missing, description=name))
@@ -102,11 +103,14 @@ async def _restore_entries(
     directory: Path,
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
+    tombstones: Sequence[Tombstone],
 ) -> None:
     async with _open_restore_client(config) as restore:
         await restore.begin_restore()
         for credential in credentials:
             await restore.restore_credential(credential)
+        for tombstone in tombstones:
+            await restore.restore_tombstone(tombstone)
         for entry in entries:
             part_type = entry.part_type
             await asyncio.to_thread(
@@ -118,10 +122,13 @@ async def _restore_entries(
                 epsilon=part_type.epsilon,
                 shard_count=part_type.shard_count,
                 is_restored=True,
+                restored_id=part_type.part_type_id,
             )
             await asyncio.to_thread(
                 client.configure_part_type, part_type.name, part_type.settings, is_restored=True
             )
+            if part_type.is_retired:
+                await asyncio.to_thread(client.retire_part_type, part_type.name)
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest)
@@ -175,11 +182,18 @@ def run_restore_command(
         list[str] | None,
         typer.Option(help="ID of a credential that was revoked after the backup. Repeatable."),
     ] = None,
+    undelete: Annotated[
+        list[str] | None,
+        typer.Option(help="ID of a deleted part type that the backup still keeps. Repeatable."),
+    ] = None,
+    skip: Annotated[
+        list[str] | None, typer.Option(help="Name of a part type to leave out. Repeatable.")
+    ] = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
-    index = read_backup_index(directory)
+    index = undelete_entries(read_backup_index(directory), undelete or (), skip or ())
     with open_client(config) as client:
         if index.cluster and index.cluster.cluster_id == get_cluster_id(
             client.fetch_cluster_identity()
@@ -203,7 +217,14 @@ def run_restore_command(
         if remaining or revoke or not index.entries:
             credentials = _select_credentials(index, config, keep_credentials, revoke or ())
             run_coroutine(
-                _restore_entries(client, settings, directory, list(remaining.values()), credentials)
+                _restore_entries(
+                    client,
+                    settings,
+                    directory,
+                    list(remaining.values()),
+                    credentials,
+                    index.tombstones,
+                )
             )
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Self
 from weakref import WeakValueDictionary
@@ -11,6 +11,7 @@ import msgspec
 
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.orphans import OrphanCalls
+from refbank.client.calls.part_types import PartTypeCalls
 from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
@@ -22,7 +23,13 @@ from refbank.storage.blobs import BlobStore
 
 
 class AsyncClient(
-    ReviewCalls, StationCalls, ScoringCalls, VersionCalls, OrphanCalls, AdministrationCalls
+    ReviewCalls,
+    StationCalls,
+    PartTypeCalls,
+    ScoringCalls,
+    VersionCalls,
+    OrphanCalls,
+    AdministrationCalls,
 ):
     """A client for one event loop. Each call retries and fails over until its timeout."""
 
@@ -42,12 +49,22 @@ class AsyncClient(
     def from_config(cls, path: Path | str) -> Self:
         return cls(**msgspec.structs.asdict(read_config_file(Path(path), ClientConfig)))
 
-    def create_version_source(self, part_type: str, blobs: BlobStore) -> VersionSource:
-        """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop."""
+    def create_version_source(
+        self,
+        part_type: str,
+        blobs: BlobStore,
+        get_part_type_id: Callable[[], str | None] = lambda: None,
+    ) -> VersionSource:
+        """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop.
+
+        It follows only the ID that `get_part_type_id` returns; None is the name's first one.
+        """
         # This import loads Numba, which the daily commands do without.
         from refbank.client.version_source import ClusterVersionSource
 
-        source = ClusterVersionSource(self._connection, part_type, blobs, self._site)
+        source = ClusterVersionSource(
+            self._connection, part_type, blobs, self._site, get_part_type_id
+        )
         self._version_sources[part_type] = source
         return source
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from refbank.concurrency import cancel_tasks
 from refbank.errors import RefbankError, UnavailableError
@@ -21,7 +21,11 @@ _Answer = tuple[tuple[int, str], list[str]]  # a (version, digest), and other no
 
 
 async def _request_head(
-    connection: Connection, url: str, part_type: str, site: str | None, timeout_seconds: float
+    connection: Connection,
+    url: str,
+    part_type: str,
+    query: Mapping[str, str | None],
+    timeout_seconds: float,
 ) -> _Answer:
     transport, token = connection.transport, connection.token
     public_key = read_public_key(token)
@@ -34,7 +38,7 @@ async def _request_head(
         return (route.version, route.digest), []
     path = format_path(part_type, "replica", "head")
     response = await transport.request_json(
-        url, "GET", path, HeadResponse, query={"site": site}, timeout_seconds=timeout_seconds
+        url, "GET", path, HeadResponse, query=query, timeout_seconds=timeout_seconds
     )
     head, cluster = verify_head(public_key, part_type, response.signed), connection.cluster.identity
     if cluster is None or not cluster.includes_state(get_cluster_id(head.cluster)):
@@ -43,7 +47,11 @@ async def _request_head(
 
 
 async def survey_heads(
-    connection: Connection, part_type: str, site: str | None, timeout_seconds: float
+    connection: Connection,
+    part_type: str,
+    part_type_id: str | None,
+    site: str | None,
+    timeout_seconds: float,
 ) -> tuple[int, str]:
     """Return the highest (version, digest) of the endpoints, and of the nodes that those name.
 
@@ -51,6 +59,7 @@ async def survey_heads(
     UnavailableError if none answers with a head.
     """
     deadline = time.monotonic() + timeout_seconds
+    query = {"site": site, "part_type_id": part_type_id}
     tasks: dict[str, asyncio.Task[_Answer]] = {}
     heads: list[tuple[int, str]] = []
     errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
@@ -58,7 +67,7 @@ async def survey_heads(
     def start_requests(urls: Iterable[str]) -> set[asyncio.Task[_Answer]]:
         seconds = max(deadline - time.monotonic(), 0.0)
         started = {
-            url: asyncio.create_task(_request_head(connection, url, part_type, site, seconds))
+            url: asyncio.create_task(_request_head(connection, url, part_type, query, seconds))
             for url in set(urls) - tasks.keys()
         }
         tasks.update(started)

@@ -9,7 +9,7 @@ from pathlib import Path
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
-from refbank.protocol.messages import Credential
+from refbank.protocol.messages import Credential, Tombstone
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
 _COMMIT_TIMEOUT_SECONDS = 1800.0
@@ -33,6 +33,10 @@ class RestoreClient:
     async def restore_credential(self, credential: Credential) -> None:
         path = "/v1/restore/credentials"
         await self._request("POST", path, Credential, DEFAULT_TIMEOUT_SECONDS, message=credential)
+
+    async def restore_tombstone(self, tombstone: Tombstone) -> None:
+        path = "/v1/restore/tombstones"
+        await self._request("POST", path, Tombstone, DEFAULT_TIMEOUT_SECONDS, message=tombstone)
 
     async def restore_receipt_key(self, public_key: str) -> None:
         path = f"/v1/restore/receipt-keys/{validate_digest(public_key, 'public_key')}"

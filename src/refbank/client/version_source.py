@@ -8,7 +8,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from weakref import WeakValueDictionary
 
 from refbank.concurrency import cancel_tasks, gather_or_cancel
@@ -59,8 +59,14 @@ class ClusterVersionSource:
     """Implements `VersionSource`."""
 
     def __init__(
-        self, connection: Connection, part_type: str, blobs: BlobStore, site: str | None
+        self,
+        connection: Connection,
+        part_type: str,
+        blobs: BlobStore,
+        site: str | None,
+        get_part_type_id: Callable[[], str | None] = lambda: None,
     ) -> None:
+        self._get_part_type_id = get_part_type_id
         self._connection, self._blobs, self._site = connection, blobs, site
         self._part_type, self._path = part_type, format_path(part_type, "replica")
         self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
@@ -92,6 +98,7 @@ class ClusterVersionSource:
             if (
                 (signed.part_type, signed.version, signed.digest)
                 != (head.part_type, head.version, head.digest)
+                or signed.part_type.part_type_id != (self._get_part_type_id() or self._part_type)
                 or cluster is None
                 or not cluster.includes_state(get_cluster_id(signed.cluster))
             ):
@@ -116,6 +123,7 @@ class ClusterVersionSource:
                     "known_version": known_version,
                     "wait_seconds": round(wait_seconds, 3),
                     "site": self._site,
+                    "part_type_id": self._get_part_type_id(),
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )

@@ -37,6 +37,7 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 # A round holds the vectors of at most max(capacity + 1, this many) candidates in memory.
 MIN_CANDIDATE_LIMIT = 1 << 18
+_EVICTION_STEP_DIVISOR = 8
 
 
 @dataclass(frozen=True, eq=False)
@@ -91,6 +92,7 @@ def repair_bank(
     if len(retracted_ids):
         bank.retract_vectors(retracted_ids)
     repair = _Repair(bank, capacity, epsilon)
+    repair.evict_surplus()
     if proposal is not None:
         repair.insert_proposal(proposal)
     while repair.run_round():
@@ -155,6 +157,16 @@ class _Repair:
         if self._free_count:
             return 0.0
         return self._slack * float(self._bank.members.columns.distances.min())
+
+    def evict_surplus(self) -> None:
+        """Reach a lowered capacity by evicting one endpoint of each closest pair."""
+        while self._free_count < 0:
+            # Small steps recompute the pairs, so that sparse regions keep their rows.
+            count = min(
+                -self._free_count, max(self._bank.members.count // _EVICTION_STEP_DIVISOR, 1)
+            )
+            evicted_ids, _ = self._choose_evictions(np.full(count, np.inf))
+            self._bank.swap_members(Assignments.concatenate([]), evicted_ids)
 
     def insert_proposal(self, proposal: Summary) -> None:
         resident = self._bank.resident
@@ -321,11 +333,8 @@ def _check_arguments(
     capacity: int,
     epsilon: float,
 ) -> None:
-    member_count = int(np.count_nonzero(state.members.vector_ids >= 0))
-    if capacity < max(1, member_count):
-        raise InvalidInputError(
-            f"capacity={capacity}; expected at least 1 and at least the {member_count} bank rows"
-        )
+    if capacity < 1:
+        raise InvalidInputError(f"capacity={capacity}; expected at least 1")
     if not 0 <= epsilon < np.inf:
         raise InvalidInputError(f"epsilon={epsilon}; expected a finite, non-negative number")
     if len(new_distances) != len(new_nearest_ids) or not (new_distances >= 0).all():

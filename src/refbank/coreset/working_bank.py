@@ -138,7 +138,8 @@ class WorkingBank:
         pending: list[Assignments] = []
         for batch in batches:
             pending.append(batch.select(~self._find_retracted(batch.vector_ids)))
-            if sum(len(part.vector_ids) for part in (self.resident, *pending)) > cells.MAX_RUN_SIZE:
+            count = sum(len(part.vector_ids) for part in (self.resident, *pending))
+            if count > cells.MAX_RUN_SIZE and self.members.count:  # An empty bank has no cells.
                 self.add_resident(Assignments.concatenate(pending))
                 pending.clear()
                 self._spill_resident(cells.MAX_RUN_SIZE // 4)

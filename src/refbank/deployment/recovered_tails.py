@@ -13,7 +13,7 @@ import msgspec
 from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution, Retraction
-from refbank.protocol.messages import Member
+from refbank.protocol.messages import Member, Tombstone
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import (
@@ -25,7 +25,8 @@ from refbank.server.archive.entry_copies import (
     get_entry_key,
     read_all_copies,
 )
-from refbank.server.cluster.catalog import Catalog, decode_head
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Catalog, decode_head, decode_tombstones
 from refbank.server.cluster.peers import Peers
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -44,6 +45,20 @@ def order_entries(old_entries: Sequence[Entry], copies: Iterable[Entry]) -> list
     for entry in [*old_entries, *sorted(copies, key=get_time)]:
         unique.setdefault(get_entry_key(entry), entry)
     return sorted(unique.values(), key=lambda entry: isinstance(entry, Retraction))
+
+
+def exclude_deleted_records(
+    old_records: Mapping[str, Record], tombstones: Iterable[Tombstone]
+) -> dict[str, Record]:
+    """Apply the deletions that the old store has missed. Their names may have been reused."""
+    missed = [t for t in tombstones if t not in decode_tombstones(old_records, t.name)]
+    deleted_keys = {key for t in missed for key in keys.list_part_type_keys(t.name)}
+    prefixes = tuple(key for key in deleted_keys if key.endswith("/"))
+    return {
+        key: record
+        for key, record in old_records.items()
+        if key not in deleted_keys and not key.startswith(prefixes)
+    }
 
 
 @dataclass
@@ -75,7 +90,8 @@ class TailRecovery:
     async def _open_archive(self, name: str) -> Archive:
         """Return the archive of `name`, with its history index at exactly the catalog's head."""
         archive = await self._archives.open_archive(name)
-        paths = [d / PART_TYPES_DIRECTORY_NAME / name / "blobs" for d in self._directories.values()]
+        subdirectory = Path(PART_TYPES_DIRECTORY_NAME, archive.part_type_id, "blobs")
+        paths = [directory / subdirectory for directory in self._directories.values()]
         archive.fetcher.local_sources = [BlobStore(path) for path in paths if path.is_dir()]
         await archive.reset_history(self._catalog.heads.get(name))
         return archive
@@ -148,15 +164,20 @@ class TailRecovery:
         # That step has copied the entries of versions which only this node's history had.
         own_copies = await self._read_copies(self._peers.member)
         result = RecoveredTails()
-        for name in sorted({*self._catalog.part_types}.union(*(r.entries for r in replies))):
-            copies = [e for reply in (*replies, own_copies) for e in reply.entries.get(name, ())]
+        by_id = {item.part_type_id: item for item in self._catalog.part_types.values()}
+        known_ids = {*by_id}.union(*(reply.entries for reply in replies))
+        for part_type_id in sorted(known_ids - self._catalog.tombstones.keys()):
+            part_type = by_id.get(part_type_id)
+            name = part_type.name if part_type else part_type_id
+            copies = [e for r in (*replies, own_copies) for e in r.entries.get(part_type_id, ())]
             entries = order_entries(Tail.decode(old_records, name).list_entries(), copies)
-            part_type = self._catalog.part_types.get(name)
             if part_type is None:
                 result.dropped += entries
                 continue
             group = [member.node_id for member in self._catalog.list_group(part_type.group)]
-            unread_ids = [key for key in group if name not in by_node[key].initialized_names]
+            unread_ids = [
+                key for key in group if part_type_id not in by_node[key].initialized_names
+            ]
             result.unread_node_ids.update(unread_ids)
             if 2 * len(unread_ids) > len(group):  # They alone can have acknowledged an entry.
                 result.incomplete_part_types.append(name)

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from refbank.deployment.offline_store import OfflineStore
-from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
+from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery, exclude_deleted_records
 from refbank.errors import (
     ConflictError,
     InvalidInputError,
@@ -234,6 +234,7 @@ class _Recovery:
         await self._check_preconditions(lost_node_ids, locks)
         old_records = await self._store.read_old_store()
         self._catalog.apply_snapshot(old_records)
+        old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
         tails = await self._recover_tails(old_records)
         # Far fewer than one version is published per millisecond, so no lost one had this number.
         next_versions = [head.next_version for head in self._catalog.heads.values()]

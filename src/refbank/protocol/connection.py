@@ -54,6 +54,7 @@ class Connection:
             ) from error
         self.health = NodeHealth(self.transport)
         self._group_urls: dict[str, list[str]] = {}
+        self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
 
     def _create_authorization(self, url: str) -> dict[str, str]:
         """A replica that a route names may be a plant's node, which could misuse a whole token."""

@@ -28,6 +28,7 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
         UNKNOWN_RESIDUAL_RADIUS
     )
     extractor_id: str | None = None
+    part_type_id: str | None = None
     skip_review: bool = False
     receipt_signature: Annotated[str, Meta(max_length=256)] | None = None
 

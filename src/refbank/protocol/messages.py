@@ -16,6 +16,7 @@ from refbank.protocol.limits import (
 from refbank.vectors import MAX_DIMENSION
 
 Text = Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
+Capacity = Annotated[int, Meta(ge=1, le=MAX_CAPACITY)]
 ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
 PartTypeNames = Annotated[
     tuple[str, ...], Meta(min_length=1, max_length=MAX_CREDENTIAL_PART_TYPE_COUNT)
@@ -30,7 +31,7 @@ DEFAULT_EPSILON = 0.002
 
 class PartTypeRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     dimension: Annotated[int, Meta(ge=1, le=MAX_DIMENSION)]
-    capacity: Annotated[int, Meta(ge=1, le=MAX_CAPACITY)] = DEFAULT_CAPACITY
+    capacity: Capacity = DEFAULT_CAPACITY
     extractor_id: Text | None = None
     # The upper limit keeps the certified factor 2 (1 + epsilon) below 2.05.
     epsilon: Annotated[float, Meta(ge=0.001, le=0.024)] = DEFAULT_EPSILON
@@ -55,6 +56,28 @@ class PartType(msgspec.Struct, frozen=True, kw_only=True):
     shard_count: int
     group: str  # storage group
     settings: PartTypeSettings = PartTypeSettings()
+    part_type_id: str = ""  # the name, unless an earlier part type had it; see part_type_ids.py
+    first_version: int = 1  # its versions have at least this number
+    is_retired: bool = False
+
+    def __post_init__(self) -> None:
+        if not self.part_type_id:
+            msgspec.structs.force_setattr(self, "part_type_id", self.name)
+
+
+class CapacityRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    capacity: Capacity
+
+
+class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
+    """All that remains of a deleted part type."""
+
+    name: str
+    part_type_id: str
+    last_version: int  # 0 if it had none
+    next_version: int  # the lowest number that the name's next part type may use
+    deleted_at: float
+    deleted_by: str
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -18,6 +18,7 @@ class HeadQuery(msgspec.Struct, frozen=True, kw_only=True):
     known_version: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] | None = None
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_HEAD_WAIT_SECONDS)] = 0.0
     site: Text | None = None  # the subscriber's
+    part_type_id: str | None = None
 
 
 class Source(msgspec.Struct, frozen=True):

@@ -49,6 +49,7 @@ class ScoreQuery(
     top_count: Annotated[int, Meta(ge=1)] | None = None
     threshold: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     extractor_id: str | None = None
+    part_type_id: str | None = None
 
     @property
     def sufficient_distance(self) -> float:

@@ -16,6 +16,7 @@ from refbank.forks import reset_after_forks
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
+from refbank.protocol.part_type_ids import check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.replication.subscriber import Subscriber
 from refbank.replication.threads import create_low_priority_executor
@@ -137,6 +138,7 @@ class LocalScorer:
         options: CallOptions,
     ) -> ScoreResult:
         patches = convert_to_rows(patches, name="patches")
+        check_part_type_id(self.part_type, query.part_type_id or self.part_type.part_type_id)
         check_extractor(self.part_type, query.extractor_id)
         reshape_to_rows(patches, self.part_type.dimension, name="patches, as rows,")
         manifest, indexes = self._select_version(query)

@@ -8,7 +8,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
-from refbank.errors import UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ _background_tasks: set[asyncio.Task[Any]] = set()
 
 def log_failure(activity: str, error: BaseException) -> None:
     """Log an operating error in one line, and a programming error with its traceback."""
-    if isinstance(error, UnavailableError | OSError):
+    if isinstance(error, UnavailableError | NotFoundError | OSError):
         logger.info("%s failed: %s", activity, error)
     else:
         logger.error("%s failed", activity, exc_info=error)

@@ -94,7 +94,7 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
             for group, nodes in list_storage_groups(status.nodes).items()
         ],
     )
-    part_types = [([item.part_type.name], item) for item in status.part_types]
+    part_types = [([p.part_type.name], p) for p in status.part_types if not p.part_type.is_retired]
     for name, (description, field) in _PART_TYPE_FIELDS.items():
         samples = [(labels, getattr(item, field)) for labels, item in part_types]
         yield _create_gauge(name, description, ["part_type"], samples)

@@ -15,8 +15,9 @@ from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
-from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
+from refbank.server.cluster.features import FeatureLevel
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
 from refbank.server.concurrency import run_periodically, start_background_task
@@ -79,6 +80,7 @@ class Node:
         self.coordinator = Coordinator(
             self.catalog, self.peers, self._store, store_has_quorum=config.metadata == "etcd"
         )
+        self.feature_level = FeatureLevel(self.coordinator)
         self.identity = IdentityMonitor(config, self.coordinator)
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self.transport
@@ -177,6 +179,7 @@ class Node:
             loaded=self.host.list_loaded_shards(),
             is_starting=not self._has_kernels,
             is_draining=self.is_draining,
+            feature_level=FEATURE_LEVEL,
             has_role=not self.config.member.is_spare,
         )
 
@@ -213,6 +216,7 @@ class Node:
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
+            run_periodically(self.archives.delete_directories, 5.0, changed),
         ]
         if self.rejoin is not None:
             loops += [
@@ -221,6 +225,7 @@ class Node:
                 run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
+                run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),

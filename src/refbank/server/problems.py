@@ -60,7 +60,7 @@ def _list_node_problems(status: ClusterStatus) -> Iterator[Problem]:
 
 def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:
     for item in status.part_types:
-        if item.version > 0 and item.live_replica_count < 2:
+        if item.version > 0 and item.live_replica_count < 2 and not item.part_type.is_retired:
             count = item.live_replica_count
             kind = "shard_without_redundancy" if count else "shard_without_replica"
             message = f"a shard is loaded on {count} live nodes; start or add scoring nodes"

@@ -226,6 +226,7 @@ class StationReports:
         self._archives = archives
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._tables: dict[str, ReportTable] = {}
+        self._catalog.add_removal_listener(lambda name: self._tables.pop(name, None))
 
     def get_table(self, part_type: str) -> ReportTable:
         return self._tables.setdefault(part_type, ReportTable())

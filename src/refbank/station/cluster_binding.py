@@ -83,3 +83,4 @@ class ClusterBinding:
             description = f"{format_cluster(observed)}, which lacks versions that the station saw"
             self._refuse_cluster(observed, description)
         self.check_identity(observed)
+        bank.part_type_binding.bind_part_type(timeout_seconds)

@@ -15,6 +15,7 @@ from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.scorer import BankScorer
+from refbank.station.part_type_binding import PartTypeBinding
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 # Background requests are as small as two parts, so that a live part never queues for long.
@@ -25,9 +26,14 @@ REQUEST_PATCH_COUNT = 1600
 class PartTypeClient:
     client: Client
     part_type: str
+    part_type_binding: PartTypeBinding
     extractor_id: str | None
     scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
     timeout_seconds: float  # of each call
+
+    @property
+    def part_type_id(self) -> str:
+        return self.part_type_binding.part_type_id
 
     def limit_timeout(self, options: CallOptions) -> PartTypeClient:
         """Return this bank with the time that is left until the deadline as its timeout."""
@@ -102,6 +108,7 @@ class PartTypeClient:
             top_count=top_count,
             threshold=threshold,
             extractor_id=self.extractor_id,
+            part_type_id=self.part_type_id,
         )
         rows = reshape_to_rows(patches, name="patches")  # The scorer checks the values, once.
         options = CallOptions(priority, time.monotonic() + self.timeout_seconds)

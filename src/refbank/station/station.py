@@ -57,6 +57,7 @@ from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
 from refbank.station.inspection.threshold_rule import Calibration
+from refbank.station.part_type_binding import PartTypeBinding
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.source import ClientSource
@@ -174,8 +175,14 @@ class Station:
             self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
             self._floor = VersionFloor(directory / "floor")
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
+            type_binding = PartTypeBinding(self._database, client)
             self._bank = PartTypeClient(
-                client, part_type, extractor_id, cluster_scorer, DEFAULT_TIMEOUT_SECONDS
+                client,
+                part_type,
+                type_binding,
+                extractor_id,
+                cluster_scorer,
+                DEFAULT_TIMEOUT_SECONDS,
             )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
             self._heads = HeadTracker(directory, client, part_type, station_id, self._binding)
@@ -238,7 +245,7 @@ class Station:
                 replica = StationReplica(
                     directory / "replica",
                     part_type,
-                    functools.partial(ClientSource, client, part_type, self._heads.observe_head),
+                    functools.partial(ClientSource, self._bank, self._heads.observe_head),
                     self._binding,
                     thread_count,
                     STEADY_MEMORY_FACTOR if mode == "local" else COMPACTION_MEMORY_FACTOR,
@@ -261,6 +268,7 @@ class Station:
             # Version numbers start again. Storing the identity also syncs both deletions.
             (directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
             self._floor.delete_floor()
+            self._bank.part_type_binding.unbind_part_type()
             self._binding.store_identity(observed)
 
     def _connect_to_cluster(self, directory: Path, adopt_cluster_id: str | None) -> None:
@@ -306,7 +314,7 @@ class Station:
         return dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
 
     def _fetch_dimension(self, timeout_seconds: float) -> int:
-        part_type = self._bank.client.get_part_type(self.part_type, timeout_seconds=timeout_seconds)
+        part_type = self._bank.part_type_binding.fetch_part_type(timeout_seconds)
         return self._adopt_dimension(part_type.dimension)
 
     def _adopt_dimension(self, dimension: int) -> int:

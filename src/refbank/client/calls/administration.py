@@ -1,4 +1,4 @@
-"""The calls for part types, the status, credentials and members."""
+"""The calls for the status, credentials and members."""
 
 from __future__ import annotations
 
@@ -7,73 +7,19 @@ from typing import Literal
 
 from refbank.client.calls.base import BaseCalls, create_message
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
-from refbank.protocol.connection import format_path
 from refbank.protocol.limits import (
     validate_name,
 )
 from refbank.protocol.messages import (
-    DEFAULT_CAPACITY,
-    DEFAULT_EPSILON,
     ClusterStatus,
     Credential,
     CredentialRequest,
     IssuedCredential,
     Member,
-    PartType,
-    PartTypeRequest,
-    PartTypeSettings,
 )
 
 
 class AdministrationCalls(BaseCalls):
-    async def create_part_type(
-        self,
-        name: str,
-        dimension: int = 256,
-        capacity: int = DEFAULT_CAPACITY,
-        *,
-        extractor_id: str | None = None,
-        epsilon: float = DEFAULT_EPSILON,
-        shard_count: int | None = None,
-        is_restored: bool = False,
-        timeout_seconds: float = TIMEOUT,
-    ) -> PartType:
-        """Create the part type, or return it if it exists with the same parameters.
-
-        The name may differ from another only by case if `is_restored`: it comes from a backup.
-        """
-        message = create_message(
-            PartTypeRequest,
-            dimension=dimension,
-            capacity=capacity,
-            extractor_id=extractor_id,
-            epsilon=epsilon,
-            shard_count=shard_count,
-        )
-        path, query = format_path(name), {"is_restored": int(is_restored)}
-        return await self._request(
-            "PUT", path, PartType, timeout_seconds, message=message, query=query
-        )
-
-    async def get_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
-        return await self._request("GET", format_path(name), PartType, timeout_seconds)
-
-    async def list_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[PartType]:
-        return await self._request("GET", "/v1/part-types", list[PartType], timeout_seconds)
-
-    async def configure_part_type(
-        self,
-        name: str,
-        settings: PartTypeSettings,
-        *,
-        is_restored: bool = False,
-        timeout_seconds: float = TIMEOUT,
-    ) -> PartType:
-        path, query = format_path(name, "settings"), {"is_restored": int(is_restored)}
-        return await self._request(
-            "PUT", path, PartType, timeout_seconds, message=settings, query=query
-        )
-
     async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
         return await self._request("GET", "/v1/status", ClusterStatus, timeout_seconds)
 

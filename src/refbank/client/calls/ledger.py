@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from refbank.client.calls.base import create_message
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls, format_version_path
-from refbank.errors import InvalidInputError, UnavailableError
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import (
@@ -30,10 +30,12 @@ from refbank.protocol.limits import (
     validate_name,
 )
 from refbank.protocol.messages import (
+    PartType,
     RetractionRequest,
     StationStatus,
 )
 from refbank.protocol.npy import encode_array
+from refbank.protocol.part_type_ids import encode_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, format_batch_ids
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import convert_to_array, convert_to_rows
@@ -87,6 +89,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         residual_radius: float = UNKNOWN_RESIDUAL_RADIUS,
         batch_ids: Sequence[int] = (),
         extractor_id: str | None = None,
+        part_type_id: str | None = None,
         skip_review: bool = False,
         receipt_signature: str | None = None,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
@@ -100,6 +103,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         held upload, and ContributionRejectedError if an administrator has rejected them. Screening
         is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
         signature of an earlier receipt for the same vectors.
+        With `part_type_id`, a later part type of the same name raises NotFoundError.
         """
         query = create_message(
             ContributionQuery,
@@ -113,17 +117,34 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         values = convert_to_array(vectors, "vectors")
         _check_contribution_size(values.shape)
         rows = convert_to_rows(values)
-        return await self._request_ledger(
-            part_type,
-            "POST",
-            format_path(part_type, "contributions"),
-            Receipt,
-            timeout_seconds,
-            query=msgspec.structs.asdict(query) | {"skip_review": "true" if skip_review else None},
-            headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
-            chunks=encode_array(rows),
-            admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
-        )
+
+        async def send_upload(sent_id: str) -> Receipt:
+            return await self._request_ledger(
+                part_type,
+                "POST",
+                format_path(part_type, "contributions"),
+                Receipt,
+                timeout_seconds,
+                query=msgspec.structs.asdict(query)
+                | {"part_type_id": encode_part_type_id(part_type, sent_id)}
+                | {"skip_review": "true" if skip_review else None},
+                headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
+                chunks=encode_array(rows),
+                admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
+            )
+
+        known_ids = self._connection.part_type_ids
+        assumed_id = part_type_id or known_ids.get(part_type, part_type)
+        try:
+            return await send_upload(assumed_id)
+        except NotFoundError:
+            if part_type_id is not None:
+                raise
+            current = await self._request("GET", format_path(part_type), PartType, timeout_seconds)
+            if current.part_type_id == assumed_id:
+                raise
+        known_ids[part_type] = current.part_type_id
+        return await send_upload(current.part_type_id)
 
     async def get_contribution(
         self, part_type: str, contribution_id: str, *, timeout_seconds: float = TIMEOUT

@@ -44,6 +44,7 @@ class ScoringCalls(BaseCalls):
         threshold: float | None = None,
         excluded_vector_ids: ArrayLike | None = None,
         extractor_id: str | None = None,
+        part_type_id: str | None = None,
         priority: Priority | None = None,
         timeout_seconds: float | None = None,
         fail_fast: bool = False,
@@ -56,6 +57,7 @@ class ScoringCalls(BaseCalls):
         The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
+        With `part_type_id`, a later part type of the same name raises NotFoundError.
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
         """
         query = create_message(
@@ -64,6 +66,7 @@ class ScoringCalls(BaseCalls):
             top_count=top_count,
             threshold=threshold,
             extractor_id=extractor_id,
+            part_type_id=part_type_id,
         )
         rows = convert_to_rows(patches, name="patches")
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
@@ -80,10 +83,16 @@ class ScoringCalls(BaseCalls):
             await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
 
     async def survey_heads(
-        self, part_type: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+        self,
+        part_type: str,
+        *,
+        part_type_id: str | None = None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> tuple[int, str]:
         """Return the highest (version, digest) among all nodes that answer. Needs no quorum."""
-        return await survey_heads(self._connection, part_type, self._site, timeout_seconds)
+        return await survey_heads(
+            self._connection, part_type, part_type_id, self._site, timeout_seconds
+        )
 
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
         """Return when a quorum's head was last seen at most at `version`.

@@ -11,13 +11,20 @@ import msgspec
 import numpy as np
 
 from refbank.concurrency import cancel_tasks
-from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.errors import (
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.failover import retry_until_timeout
 from refbank.protocol.messages import Route
 from refbank.protocol.npy import encode_array
 from refbank.protocol.outages import OutageGuard
+from refbank.protocol.part_type_ids import encode_part_type_id
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
@@ -26,6 +33,7 @@ from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
+_ID_CHECK_TIMEOUT_SECONDS = 1.0
 _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
@@ -129,6 +137,37 @@ class RemoteScorer:
             await self._fetch_first_route()
         elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
             self.request_refresh()
+        # A request names its route's part type, since another of that name has other shards.
+        route_id = self.get_route().part_type.part_type_id
+        if query.part_type_id not in (None, route_id):
+            parameters = {"part_type_id": query.part_type_id}
+            await self._connection.request_once(
+                "GET", format_path(self._part_type), query=parameters
+            )
+            await self._refresh_route()
+            raise UnavailableError(f"the route of part_type_id={query.part_type_id!r} is unknown")
+        sent_id = encode_part_type_id(self._part_type, route_id)
+        try:
+            sent_query = msgspec.structs.replace(query, part_type_id=sent_id)
+            return await self._score_on_route(patches, sent_query, excluded_ids, options)
+        except (NotFoundError, InvalidInputError) as error:
+            if query.part_type_id is None and await self._has_other_part_type(route_id):
+                raise UnavailableError(f"part_type_id={route_id!r} was replaced") from error
+            raise
+
+    async def _has_other_part_type(self, part_type_id: str) -> bool:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_ID_CHECK_TIMEOUT_SECONDS):
+                await self._refresh_route()
+        return self.get_route().part_type.part_type_id != part_type_id
+
+    async def _score_on_route(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
         try:
             return await self._fan_out.score_patches(patches, query, excluded_ids, options)

@@ -57,6 +57,7 @@ class Backlog:
         self._idle_poll_due_at = 0.0
         self._thread_count = merge_thread_count
         self._costs: dict[str, MergeCosts] = {}
+        self._catalog.add_removal_listener(lambda name: self._costs.pop(name, None))
         self._samplings = SingleFlight()
         self._waiting_counts: Counter[str] = Counter()
         self.workers = WorkerPool()  # not that of the merges, which would delay admission

@@ -1,4 +1,4 @@
-"""The endpoints for part types, credentials, members and the cluster status."""
+"""The endpoints for credentials, members and the cluster status."""
 
 from __future__ import annotations
 
@@ -9,14 +9,10 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.protocol.credentials import may_access_part_type
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
-    GROUP_URLS_HEADER,
     CredentialRequest,
     Member,
-    PartTypeRequest,
-    PartTypeSettings,
 )
 from refbank.server.api.authorization import filter_status
 from refbank.server.api.forwarding import forward_request
@@ -26,15 +22,11 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.api.routes import ADMINISTRATORS, NODES, READERS, Endpoint
 from refbank.server.cluster import administration
 from refbank.server.cluster.spares import REPLACEMENT_PATH, ReplacementRequest
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
-
-
-class RestoreQuery(msgspec.Struct, frozen=True):
-    is_restored: bool = False  # The names come from a backup, so they may differ only by case.
 
 
 class RemovalQuery(msgspec.Struct, frozen=True):
@@ -47,8 +39,6 @@ class AdministrationApi:
 
     def list_endpoints(self) -> list[Endpoint]:
         changes = [
-            ("PUT", PART_TYPE, self.create_part_type),
-            ("PUT", PART_TYPE + "/settings", self.configure_part_type),
             ("GET", "/v1/credentials", self.list_credentials),
             ("POST", "/v1/credentials", self.create_credential),
             ("DELETE", "/v1/credentials/{credential_id}", self.revoke_credential),
@@ -56,44 +46,10 @@ class AdministrationApi:
             ("DELETE", "/v1/members/{node_id}", self.remove_member),
         ]
         return [
-            Endpoint("GET", "/v1/part-types", self.list_part_types, EVERYONE),
-            Endpoint("GET", PART_TYPE, self.get_part_type, EVERYONE),
             Endpoint("GET", "/v1/status", self.get_status, READERS),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
             Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
         ]
-
-    async def list_part_types(self, request: web.Request) -> web.Response:
-        part_types, credential = self._node.catalog.part_types, request[CREDENTIAL_KEY]
-        names = [name for name in sorted(part_types) if may_access_part_type(credential, name)]
-        return create_json_response([part_types[name] for name in names])
-
-    async def get_part_type(self, request: web.Request) -> web.Response:
-        name = request.match_info["part_type"]
-        response = create_json_response(part_type := await self._coordinator.find_part_type(name))
-        group = self._node.catalog.list_group(part_type.group)
-        response.headers[GROUP_URLS_HEADER] = " ".join(member.url for member in group)
-        return response
-
-    async def create_part_type(self, request: web.Request) -> web.Response:
-        name, message = (
-            request.match_info["part_type"],
-            await read_message(request, PartTypeRequest),
-        )
-        query = parse_parameters(request.query, RestoreQuery)
-        part_type = await administration.create_part_type(
-            self._coordinator, name, message, is_restored=query.is_restored
-        )
-        return create_json_response(part_type)
-
-    async def configure_part_type(self, request: web.Request) -> web.Response:
-        settings = await read_message(request, PartTypeSettings)
-        part_type = await self._coordinator.find_part_type(request.match_info["part_type"])
-        query = parse_parameters(request.query, RestoreQuery)
-        updated = await administration.configure_part_type(
-            self._coordinator, part_type, settings, is_restored=query.is_restored
-        )
-        return create_json_response(updated)
 
     async def get_status(self, request: web.Request) -> web.Response:
         node = self._node

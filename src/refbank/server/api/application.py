@@ -32,6 +32,7 @@ from refbank.server.api.heads import HeadApi
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.orphans import OrphanApi
+from refbank.server.api.part_types import PartTypeApi
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     RESERVATION_KEY,
@@ -187,6 +188,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         StationApi,
         HeadApi,
         VersionApi,
+        PartTypeApi,
         AdministrationApi,
         RestoreApi,
         OrphanApi,

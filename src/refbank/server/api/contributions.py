@@ -25,6 +25,7 @@ from refbank.protocol.limits import (
 )
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, parse_batch_ids
 from refbank.scoring.scorer import check_extractor
 from refbank.server.api.requests import (
@@ -92,7 +93,7 @@ class ContributionApi:
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Ingest]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        return archive, Ingest(archive, self._node.coordinator, self._node.backlog, self._signer)
+        return archive, Ingest(archive, archive.coordinator, self._node.backlog, self._signer)
 
     async def submit_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, ContributionQuery)
@@ -106,7 +107,12 @@ class ContributionApi:
             )
         if query.skip_review and credential.role != "admin":
             raise AuthenticationError(f"role={credential.role!r} may not set skip_review=true")
+        name = request.match_info["part_type"]
+        check_not_retired(
+            await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
+        )
         archive, ingest = await self._open_ledger(request)
+        check_part_type_id(archive.part_type, query.part_type_id)
         check_extractor(archive.part_type, query.extractor_id)
         vectors = await convert_received_rows(
             decode_array(await read_body(request, _MAX_BODY_BYTES)),

@@ -36,6 +36,7 @@ class MonitoringApi:
         self._node = node
         self._bank_shares: dict[str, BankShares] = {}
         # Read once: the listener uses a renewed file only after a restart.
+        node.catalog.add_removal_listener(lambda name: self._bank_shares.pop(name, None))
         self._certificate_expiry_times = {
             "node": _read_expiry_time(node.config.certificate),
             "authority": _read_expiry_time(node.config.ca_certificate),
@@ -47,7 +48,7 @@ class MonitoringApi:
     async def _list_stored_stations(self) -> dict[str, list[StationStatus]]:
         node, stations = self._node, {}
         for name, part_type in list(node.catalog.part_types.items()):
-            if part_type.group == node.peers.member.group:
+            if part_type.group == node.peers.member.group and not part_type.is_retired:
                 history = (await node.archives.open_archive(name)).store.history
                 stations[name] = await asyncio.to_thread(history.list_stations)
         return stations

@@ -46,7 +46,7 @@ class OrphanApi:
         node, message = self._node, await read_message(request, OrphanRequest)
         archive = await node.archives.open_archive(_get_part_type(request))
         ingest = Ingest(
-            archive, node.coordinator, node.backlog, ReceiptSigner(node.keyring.get_signing_key)
+            archive, archive.coordinator, node.backlog, ReceiptSigner(node.keyring.get_signing_key)
         )
         return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
 

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from refbank.protocol.credentials import check_replica_right
 from refbank.protocol.limits import validate_digest
+from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
@@ -26,7 +27,9 @@ class ReplicationApi:
     async def wait_for_head(self, request: web.Request) -> web.Response:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])
         query = parse_parameters(request.query, HeadQuery)
-        part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
+        name = request.match_info["part_type"]
+        part_type = await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
+        check_not_retired(part_type)
         subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
         head = await self._feed.wait_for_head(part_type, query, subscriber_key)
         return create_json_response(head)

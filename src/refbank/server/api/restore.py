@@ -149,11 +149,11 @@ class RestoreApi:
         name, part_type = archive.name, archive.part_type
         head_key, pending_key = keys.HEADS + name, keys.PENDING + name
         manifest = await archive.read_manifest(validate_digest(request.match_info["digest"]))
-        found = (manifest.part_type, manifest.dimension, manifest.capacity, len(manifest.shards))
-        expected = (name, part_type.dimension, part_type.capacity, part_type.shard_count)
+        found = (manifest.part_type, manifest.dimension, len(manifest.shards))
+        expected = (name, part_type.dimension, part_type.shard_count)
         if found != expected:
             raise ConflictError(
-                f"the manifest has (part_type, dimension, capacity, shard_count) = {found}; "
+                f"the manifest has (part_type, dimension, shard_count) = {found}; "
                 f"expected {expected}"
             )
         seen = await self._coordinator.transact(reads=[head_key, keys.FIRST_VERSION])
@@ -169,7 +169,7 @@ class RestoreApi:
                 coverage_radius=manifest.coverage_radius,
                 published_at=manifest.created_at,
             )
-            await self._coordinator.write_catalog(
+            await archive.coordinator.write_catalog(
                 {head_key: 0, pending_key: 0},
                 {head_key: msgspec.json.encode(head), pending_key: b"1"},
             )

@@ -49,8 +49,8 @@ class ReviewApi:
 
     async def _open_reviews(self, request: web.Request) -> Reviews:
         node, archive = self._node, await self._open_archive(request)
-        ingest = Ingest(archive, node.coordinator, node.backlog, self._signer)
-        return Reviews(archive, node.coordinator, ingest)
+        ingest = Ingest(archive, archive.coordinator, node.backlog, self._signer)
+        return Reviews(archive, archive.coordinator, ingest)
 
     async def list_held_contributions(self, request: web.Request) -> web.Response:
         reviews = await self._open_reviews(request)

@@ -95,7 +95,7 @@ class StationApi:
         after_version = parse_parameters(request.query, ChangeQuery).after_version
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
         records = await read_station_changes(
-            self._node.coordinator, archive, _get_station_id(request), after_version
+            archive.coordinator, archive, _get_station_id(request), after_version
         )
         return create_json_response(records)
 
@@ -111,7 +111,7 @@ class StationApi:
         )
         if record is not None and record.retraction is None:
             changes = await read_station_changes(
-                self._node.coordinator, archive, record.receipt.station_id, version
+                archive.coordinator, archive, record.receipt.station_id, version
             )
             record = next((item for item in changes if item.receipt == record.receipt), None)
         if record is None or record.retraction is None or record.first_vector_id is None:

@@ -51,13 +51,21 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     source_id: str
     head_version: int  # the head that the writer's transaction is conditional on; 0 for none
     entries: list[Contribution | Retraction] = []  # committed to the tail; see entry_copies.py
+    part_type_id: str | None = None
 
 
 class Archive:
     def __init__(
-        self, name: str, store: PartTypeStore, coordinator: Coordinator, transport: Transport
+        self,
+        name: str,
+        store: PartTypeStore,
+        coordinator: Coordinator,
+        transport: Transport,
+        part_type_id: str | None = None,
     ) -> None:
-        self.name, self.store, self._coordinator = name, store, coordinator
+        """Every transaction on this part type's keys must go through `coordinator`."""
+        self.name, self.store, self.coordinator = name, store, coordinator
+        self.part_type_id = part_type_id or name
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
         self.copies = EntryCopies(store.directory)
@@ -76,7 +84,10 @@ class Archive:
 
     @property
     def part_type(self) -> PartType:
-        return self._catalog.part_types[self.name]
+        part_type = self._catalog.part_types.get(self.name)
+        if part_type is None or part_type.part_type_id != self.part_type_id:
+            raise NotFoundError(f"part_type_id={self.part_type_id!r} no longer exists")
+        return part_type
 
     def list_group(self) -> list[Member]:
         return self._catalog.list_group(self.part_type.group)
@@ -92,6 +103,8 @@ class Archive:
 
     async def store_blobs(self, request: StoreRequest) -> None:
         """Return once the blobs are durable here and this node's copy counts toward a majority."""
+        if (request.part_type_id or self.name) != self.part_type_id:
+            raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
         await self.collector.protect_blobs(request.digests, request.head_version)
         await self.fetcher.fetch_blobs(request.digests, request.source_id)
         # A blob that was already present may come from a writer that has not yet synced.
@@ -126,6 +139,7 @@ class Archive:
     async def _store_on_majority(self, request: StoreRequest, *, wait_for_all: bool) -> list[str]:
         own_id, group = self._peers.member.node_id, self.list_group()
         majority_count, reset_keys = len(group) // 2 + 1, []
+        request = msgspec.structs.replace(request, part_type_id=self.part_type_id)
 
         async def store_on_member(member: Member) -> None:
             if member.node_id == own_id:
@@ -203,7 +217,7 @@ class Archive:
         """Return the tail from the store, once the history index has the head of that instant."""
         indexed_version = self.version
         reads = [keys.HEADS + self.name, keys.format_entry_prefix(self.name)]
-        result = await self._coordinator.store.transact(reads=reads)
+        result = await self.coordinator.store.transact(reads=reads)
         head = decode_head(result.records, self.name)
         await self.catch_up(head)
         # A majority of old disks can reuse version numbers while this node is unreachable.
@@ -216,7 +230,7 @@ class Archive:
 
     async def read_head(self) -> Head | None:
         """Return the head from a quorum, and catch up to it."""
-        result = await self._coordinator.transact(reads=[keys.HEADS + self.name])
+        result = await self.coordinator.transact(reads=[keys.HEADS + self.name])
         head = decode_head(result.records, self.name)
         await self.catch_up(head)
         return head
@@ -249,7 +263,7 @@ class Archive:
         return {digest for manifest in manifests for digest in manifest.list_recomputable_blobs()}
 
     async def _list_held_blobs(self) -> list[str]:
-        result = await self._coordinator.store.transact(reads=[keys.format_held_prefix(self.name)])
+        result = await self.coordinator.store.transact(reads=[keys.format_held_prefix(self.name)])
         return list_held_blobs(result.records, self.name)
 
     async def reconcile_copies(self) -> Tail:

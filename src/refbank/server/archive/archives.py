@@ -3,18 +3,22 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import logging
+import shutil
 import time
 from pathlib import Path
 
 from refbank.banks.store import PartTypeStore
+from refbank.errors import NotFoundError
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.archive.scrubbing import scrub_store
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.concurrency import SingleFlight
 
 _SCRUB_IDLE_RATIO = 10
@@ -26,48 +30,81 @@ logger = logging.getLogger(__name__)
 class Archives:
     def __init__(self, directory: Path, coordinator: Coordinator, transport: Transport) -> None:
         self._directory, self._coordinator, self._transport = directory, coordinator, transport
-        self._archives: dict[str, Archive] = {}
+        self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
-        await self._coordinator.find_part_type(name)
-        return await self.open_directory(name)
+        while True:
+            part_type_id = (await self._coordinator.find_part_type(name)).part_type_id
+            archive = await self.open_directory(part_type_id)
+            if archive.name == name and self._get_names().get(part_type_id) == name:
+                return archive
 
-    async def open_directory(self, name: str) -> Archive:
-        """Return the archive of `name`, even if the catalog has no such part type."""
+    def _get_names(self) -> dict[str, str]:
+        return {p.part_type_id: name for name, p in self._coordinator.catalog.part_types.items()}
+
+    async def open_directory(self, part_type_id: str) -> Archive:
+        """Return the archive of `part_type_id`. If the catalog lacks it, the ID is its name."""
+        name = self._get_names().get(part_type_id, part_type_id)
 
         def create_store() -> PartTypeStore:
-            store = PartTypeStore(self._directory / name)
+            store = PartTypeStore(self._directory / part_type_id)
             store.blobs.delete_partial_files()
             return store
 
         async def create_archive() -> None:
             store = await asyncio.to_thread(create_store)
-            self._archives[name] = Archive(name, store, self._coordinator, self._transport)
+            coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
+            archive = Archive(name, store, coordinator, self._transport, part_type_id)
+            self._archives[part_type_id] = archive
 
-        if name not in self._archives:
-            await asyncio.shield(self._openings.start_task(f"opening {name}", create_archive))
-        return self._archives[name]
+        while (archive := self._archives.get(part_type_id)) is None or archive.name != name:
+            key = f"opening {part_type_id}"
+            await asyncio.shield(self._openings.start_task(key, create_archive))
+        return archive
 
     def list_opened(self) -> list[Archive]:
-        return list(self._archives.values())
+        tombstones = self._coordinator.catalog.tombstones
+        return [archive for key, archive in self._archives.items() if key not in tombstones]
 
     def list_cached_names(self) -> list[str]:
         """Return the part types of other groups of which this node has only recomputable files."""
-        names = self._coordinator.catalog.part_types.keys() - self.list_stored_names()
-        return [n for n in names if (self._directory / n).exists() and not self._has_copies(n)]
+        stored_names = set(self.list_stored_names())
+        return [
+            name
+            for part_type_id, name in self._get_names().items()
+            if name not in stored_names
+            and (directory := self._directory / part_type_id).exists()
+            and not EntryCopies(directory).list_entries()
+        ]
 
-    def _has_copies(self, name: str) -> bool:
-        return bool(EntryCopies(self._directory / name).list_entries())
-
-    def list_unmaintained_names(self) -> list[str]:
+    def list_unmaintained_ids(self) -> list[str]:
         """Return the directories outside this node's group that may hold acknowledged data.
 
         A recovery has lost their part types, which may since have been created in another group.
         """
-        names = {path.parent.name for path in self._directory.glob("*/blobs")}
-        return sorted(names - {*self.list_stored_names(), *self.list_cached_names()})
+        ids = {path.parent.name for path in self._directory.glob("*/blobs")}
+        ids -= self._coordinator.catalog.tombstones.keys()
+        names, maintained = (
+            self._get_names(),
+            {*self.list_stored_names(), *self.list_cached_names()},
+        )
+        return sorted(key for key in ids if names.get(key) not in maintained)
+
+    async def delete_directories(self) -> None:
+        """Free the disk of deleted part types. The next call repeats what a late write undoes."""
+        catalog = self._coordinator.catalog
+        if not (deleted_ids := set(catalog.tombstones)):
+            return
+        for part_type_id in deleted_ids:
+            self._archives.pop(part_type_id, None)
+        for path in await asyncio.to_thread(list, self._directory.glob("*")):
+            if path.name in deleted_ids:
+                with contextlib.suppress(OSError):  # The deletion may be what a full disk needs.
+                    await catalog.save_catalog()
+                await asyncio.to_thread(shutil.rmtree, path)
+                logger.info("deleted the files of part_type_id=%s", path.name)
 
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""
@@ -82,7 +119,8 @@ class Archives:
         result = await self._coordinator.store.transact(reads=[keys.CATALOG])
         self._coordinator.catalog.apply_snapshot(result.records)
         for name in self.list_stored_names():
-            await (await self.open_archive(name)).repair_blobs(is_complete=True)
+            with contextlib.suppress(NotFoundError):  # It has been deleted meanwhile.
+                await (await self.open_archive(name)).repair_blobs(is_complete=True)
 
     async def maintain_archives(self) -> None:
         async def maintain_archive(name: str) -> None:

@@ -45,6 +45,8 @@ class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
+    """By directory name, which is the part type ID."""
+
     entries: EntriesByPartType = {}
     initialized_names: set[str] = set()  # see EntryCopies.mark_initialized
 

@@ -1,87 +1,23 @@
-"""Changes that an administrator makes to part types and credentials."""
+"""Changes that an administrator makes to credentials."""
 
 from __future__ import annotations
-
-import math
-from collections import Counter
 
 import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol import credentials
-from refbank.protocol.layout_rules import check_new_name, choose_group
-from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
+from refbank.protocol.layout_rules import check_new_name
+from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
     Credential,
     CredentialRequest,
     IssuedCredential,
     Member,
-    PartType,
-    PartTypeRequest,
-    PartTypeSettings,
 )
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.keyring import Keyring, derive_scorer_credential
-
-_SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
-
-
-def _choose_group(catalog: Catalog) -> str:
-    used_bytes: Counter[str] = Counter()  # at full capacity
-    for part_type in catalog.part_types.values():
-        used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
-    return choose_group(catalog.list_members(), used_bytes)
-
-
-async def create_part_type(
-    coordinator: Coordinator, name: str, request: PartTypeRequest, *, is_restored: bool = False
-) -> PartType:
-    """A restored name is not new, so it may differ from another only by case."""
-    key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
-    parameters = msgspec.structs.asdict(request)
-    shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
-    resolved = dict(parameters)
-    resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
-    while name not in catalog.part_types:
-        result = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
-        catalog.apply_snapshot(result.records)
-        if not is_restored:
-            check_new_name(name, catalog.part_types, "part_type")
-        part_type = PartType(name=name, group=_choose_group(catalog), **resolved)
-        conditions = {k: result.get_revision(k) for k in (keys.LAST_PART_TYPE, keys.MEMBERS)}
-        conditions[key] = 0
-        await coordinator.write_catalog(
-            conditions, {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()}
-        )
-    existing = catalog.part_types[name]
-    for parameter, value in parameters.items():
-        if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):
-            raise ConflictError(
-                f"part_type={name!r} exists with {parameter}={getattr(existing, parameter)!r}, "
-                f"not {value!r}"
-            )
-    return existing
-
-
-async def configure_part_type(
-    coordinator: Coordinator,
-    part_type: PartType,
-    settings: PartTypeSettings,
-    *,
-    is_restored: bool = False,
-) -> PartType:
-    if not is_restored:
-        sites = {m.site for m in coordinator.catalog.list_members()} | {*part_type.settings.sites}
-        for site in settings.sites:
-            check_new_name(site, sites, "site")
-            sites.add(site)
-    updated = msgspec.structs.replace(part_type, settings=settings)
-    await coordinator.write_catalog(
-        {}, {keys.PART_TYPES + part_type.name: msgspec.json.encode(updated)}
-    )
-    return updated
 
 
 async def create_credential(

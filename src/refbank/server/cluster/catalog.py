@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,7 +14,7 @@ import msgspec
 from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
-from refbank.protocol.messages import Member, PartType
+from refbank.protocol.messages import Member, PartType, Tombstone
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.concurrency import Signal
@@ -27,6 +27,7 @@ Position = tuple[int, int]  # (epoch, revision)
 
 CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
+FEATURE_LEVEL = 1  # 1: part types are resized, retired and deleted
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +57,16 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
     record = records.get(keys.HEADS + part_type)
     return msgspec.json.decode(record.value, type=Head) if record else None
+
+
+def decode_part_type(records: Mapping[str, Record], name: str) -> PartType | None:
+    record = records.get(keys.PART_TYPES + name)
+    return msgspec.json.decode(record.value, type=PartType) if record else None
+
+
+def decode_tombstones(records: Mapping[str, Record], name: str) -> list[Tombstone]:
+    record = records.get(keys.TOMBSTONES + name)
+    return msgspec.json.decode(record.value, type=list[Tombstone]) if record else []
 
 
 def decode_first_version(records: Mapping[str, Record]) -> int:
@@ -104,6 +115,9 @@ class Catalog:
         self.node_ids_by_url = {member.url: member.node_id for member in initial_members}
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
+        self.tombstones: dict[str, Tombstone] = {}  # by part type ID
+        self.feature_level = 0
+        self._removal_listeners: list[Callable[[str], object]] = []
         self.heads: dict[str, Head] = {}
         self.rollbacks: dict[str, Rollback] = {}
         self.demands: dict[str, dict[str, float]] = {}
@@ -119,6 +133,11 @@ class Catalog:
     @property
     def has_members_record(self) -> bool:
         return keys.MEMBERS in self._records
+
+    def add_removal_listener(self, forget_part_type: Callable[[str], object]) -> None:
+        """Have it called with the name of each part type that is deleted, lost or retired, before
+        any other code sees that change. It must not block."""
+        self._removal_listeners.append(forget_part_type)
 
     def record_confirmation(self, confirmed_at: float) -> None:
         """Record that this catalog has all that a quorum had committed at `confirmed_at`."""
@@ -143,6 +162,8 @@ class Catalog:
             return None
         after = known[1] if known[0] == self.position[0] else 0
         records = {key: record for key, record in self._records.items() if record.revision > after}
+        if any(key.startswith(keys.TOMBSTONES) for key in records):  # Keys have been deleted.
+            after, records = 0, dict(self._records)
         if (seal := self._get_seal()) is not None and after and keys.IDENTITY not in records:
             names = {key.rpartition("/")[2] for key in records}
             heads = {name: head for name, head in seal.heads.items() if name in names}
@@ -251,13 +272,25 @@ class Catalog:
             self.members = {member.node_id: member for member in members}
             self.node_ids_by_url = {member.url: member.node_id for member in members}
         self.identity = decode_identity(self._records)
-        self.part_types = self._decode_prefix(keys.PART_TYPES, PartType)
+        previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)
+        tombstones = self._decode_prefix(keys.TOMBSTONES, list[Tombstone]).values()
+        self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
+        level = self._records.get(keys.FEATURE_LEVEL)
+        self.feature_level = int(level.value) if level else 0
         self.heads = self._decode_prefix(keys.HEADS, Head)
         self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
         self.rates = self._decode_prefix(keys.RATES, dict[str, float])
         self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
+        self._announce_removals(previous)
         self.changed.notify()
+
+    def _announce_removals(self, previous: Mapping[str, PartType]) -> None:
+        for name, old in previous.items():
+            new = self.part_types.get(name)
+            if not new or new.part_type_id != old.part_type_id or new.is_retired > old.is_retired:
+                for forget_part_type in self._removal_listeners:
+                    forget_part_type(name)
 
     def _decode_prefix(self, prefix: str, value_type: type[T]) -> dict[str, T]:
         return {

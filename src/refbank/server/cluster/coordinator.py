@@ -13,9 +13,16 @@ import msgspec
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Member, PartType, Problem
+from refbank.protocol.messages import Member, PartType, Problem, Tombstone
+from refbank.protocol.part_type_ids import create_replacement_error, is_later_id
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position, decode_position
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL,
+    Catalog,
+    CatalogUpdate,
+    Position,
+    decode_position,
+)
 from refbank.server.cluster.peers import NodeState, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.storage.metadata import MetadataStore, TransactionResult
@@ -23,6 +30,14 @@ from refbank.storage.metadata import MetadataStore, TransactionResult
 CONFIRMATION_INTERVAL_SECONDS = 3.0
 _PING_TIMEOUT_SECONDS = 3.0
 _ANNOUNCEMENT_WAIT_SECONDS = 1.0
+
+
+def create_deletion_error(tombstone: Tombstone) -> NotFoundError:
+    date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(tombstone.deleted_at))
+    return NotFoundError(
+        f"part_type={tombstone.name!r} does not exist: {tombstone.deleted_by} deleted "
+        f"part_type_id={tombstone.part_type_id!r} at {date}"
+    )
 
 
 class Coordinator:
@@ -154,7 +169,8 @@ class Coordinator:
             self._polled_revision = marker.revision if marker else 0
         if not self.catalog.has_members_record:
             members = msgspec.json.encode(self.catalog.list_members())
-            await self.write_catalog({keys.MEMBERS: 0}, {keys.MEMBERS: members})
+            puts = {keys.MEMBERS: members, keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL}
+            await self.write_catalog({keys.MEMBERS: 0}, puts)
 
     async def find_part_type(self, name: str) -> PartType:
         """Return a part type from the catalog. Only its absence needs a quorum."""
@@ -162,5 +178,16 @@ class Coordinator:
             validate_name(name, "part_type")
             await self.refresh_catalog()
             if name not in self.catalog.part_types:
+                if deleted := [t for t in self.catalog.tombstones.values() if t.name == name]:
+                    raise create_deletion_error(deleted[-1])
                 raise NotFoundError(f"part_type={name!r} does not exist")
         return self.catalog.part_types[name]
+
+    async def find_part_type_by_id(self, name: str, part_type_id: str | None) -> PartType:
+        """Like `find_part_type`, unless the name has another ID. None means its first one."""
+        if is_later_id(await self.find_part_type(name), part_type_id):
+            await self.refresh_catalog()
+        part_type = await self.find_part_type(name)
+        if part_type.part_type_id != (part_type_id or name):
+            raise create_replacement_error(part_type, part_type_id)
+        return part_type

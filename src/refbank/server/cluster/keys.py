@@ -1,7 +1,8 @@
 """Every key of the metadata store.
 
-Keys below `catalog/` are small, are never deleted, and reach every node through heartbeats. Each
-write to one also writes CATALOG_CHANGED, which the voting nodes poll.
+Keys below `catalog/` are small, and reach every node through heartbeats. Each write to one also
+writes CATALOG_CHANGED, which the voting nodes poll. They are deleted only together with a write to
+TOMBSTONES, after which nodes exchange the whole catalog.
 """
 
 CATALOG = "catalog/"
@@ -12,6 +13,8 @@ IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore 
 MEMBERS = "catalog/members"
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
+TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types
+FEATURE_LEVEL = "catalog/feature-level"  # that every member supports
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
 RATES = "catalog/rates/"  # its parts per second at each site
 REVOCATIONS = "catalog/revocations/"
@@ -34,6 +37,14 @@ HOLDS = "holds/"  # while present, the part type's tail does not grow
 REVIEWS = "reviews/"  # everything about held and rejected uploads
 HELD_UPLOADS = "reviews/held/"
 INFLUENCES = "reviews/influences/"  # what screening remembers of a station
+
+
+def list_part_type_keys(part_type: str) -> list[str]:
+    """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
+    named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
+    reviews = [f"{REVIEWS}{kind}/" for kind in ("rejected", "sequences", "quotas")]
+    nested = (TAILS, HELD_UPLOADS, INFLUENCES, UNMATCHED_RETRACTIONS, *reviews)
+    return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
 
 def format_tail_prefix(part_type: str) -> str:

@@ -62,6 +62,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     is_starting: bool = False  # it is compiling or loading its kernels
     is_draining: bool = False  # it was asked to stop
     has_role: bool = True  # False if the process started as a spare
+    feature_level: int = 0  # of its release
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -8,6 +8,7 @@ from collections import defaultdict
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
+from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.coordinator import Coordinator
@@ -27,6 +28,8 @@ class HeadFeed:
         self._announced_digests: dict[str, str] = {}
         self._offers: dict[str, dict[str, Manifest]] = {}  # recent manifests, by part type
         self._live_members: tuple[float, list[Member]] = (-_LIVE_MEMBERS_SECONDS, [])
+        self._coordinator = coordinator
+        self._catalog.add_removal_listener(lambda name: self._signals[name].notify())
 
     async def announce_heads(self) -> None:
         """Wake only the subscribers of the part types whose heads have moved."""
@@ -47,10 +50,15 @@ class HeadFeed:
         name, catalog, known_version = part_type.name, self._catalog, query.known_version
         if known_version is not None:
             await self._signals[name].wait_until(
-                lambda: name in catalog.heads and catalog.heads[name].version > known_version,
+                lambda: (
+                    catalog.part_types.get(name) != part_type
+                    or (name in catalog.heads and catalog.heads[name].version > known_version)
+                ),
                 query.wait_seconds,
             )
-        head, part_type = catalog.heads.get(name), catalog.part_types.get(name, part_type)
+        part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
+        check_not_retired(part_type)
+        head = catalog.heads.get(name)
         if (signed := catalog.get_signed_head(name)) is None:
             raise UnavailableError(f"this node has no signed head of part_type={name!r} yet")
         sources = list_sources(

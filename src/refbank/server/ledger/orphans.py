@@ -92,10 +92,10 @@ class Orphans:
 
     async def search_unmaintained(self) -> None:
         """Look for orphans in the directories that no regular repair visits."""
-        if names := await asyncio.to_thread(self._archives.list_unmaintained_names):
+        if await asyncio.to_thread(self._archives.list_unmaintained_ids):
             await self._coordinator.refresh_catalog()
-            for name in set(names).difference(self._archives.list_stored_names()):
-                await (await self._archives.open_directory(name)).reconcile_copies()
+            for part_type_id in await asyncio.to_thread(self._archives.list_unmaintained_ids):
+                await (await self._archives.open_directory(part_type_id)).reconcile_copies()
 
     async def find_own_orphans(self) -> EntriesByPartType:
         await self._coordinator.refresh_catalog()
@@ -111,7 +111,9 @@ class Orphans:
         """Delete the copies. Garbage collection deletes their blobs after the next version."""
         orphans = (await self.find_own_orphans()).get(name, [])
         if entries := [e for e in orphans if get_contribution_id(e) in contribution_ids]:
-            archive = await self._archives.open_directory(name)
+            part_type = self._catalog.part_types.get(name)
+            directory_name = part_type.part_type_id if part_type else name
+            archive = await self._archives.open_directory(directory_name)
             await asyncio.to_thread(archive.copies.delete_entries, entries)
             await archive.reconcile_copies()
             logger.warning("discarded orphans", extra={"fields": {"entries": entries}})

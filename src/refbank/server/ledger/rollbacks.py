@@ -22,6 +22,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, Rollback, decode_first_version, decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.storage.metadata import Record
 
 logger = logging.getLogger(__name__)
@@ -89,8 +90,10 @@ class Rollbacks:
         """Look for the version in the history, and record a rollback if a quorum lacks it.
 
         Only committed versions are signed, so a quorum read that starts now must include it.
+        Raises NotFoundError if its part type was deleted.
         """
-        name, coordinator = statement.part_type.name, self._coordinator
+        name, part_type_id = statement.part_type.name, statement.part_type.part_type_id
+        coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
         head = coordinator.catalog.heads.get(name)
         if _has_version(await self._open_archive(name, head), head, statement):
             return HeadCheck(outcome="present")

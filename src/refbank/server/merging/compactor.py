@@ -49,6 +49,7 @@ class Compactor:
         self._compact_heads: dict[str, str] = {}  # the digests of heads that need no compaction
         self._space = space
         self._postponed: dict[str, tuple[float, str]] = {}  # the time of the retry, and the reason
+        self._catalog.add_removal_listener(lambda name: self._postponed.pop(name, None))
 
     def list_problems(self) -> list[Problem]:
         return [

@@ -11,7 +11,7 @@ import asyncio
 import contextlib
 import secrets
 
-from refbank.errors import UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.merging.decisions import create_lease_transaction
@@ -36,15 +36,16 @@ class Lease:
         return (await self._coordinator.transact(**vars(transaction))).succeeded
 
     async def renew_until_lost(self) -> None:
-        while True:
-            await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-            with contextlib.suppress(UnavailableError):
-                result = await self._coordinator.transact(
-                    conditions=self.condition, puts=self.condition
-                )
-                if not result.succeeded:
-                    return
+        with contextlib.suppress(NotFoundError):  # The part type's deletion ends the lease.
+            while True:
+                await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+                with contextlib.suppress(UnavailableError):
+                    result = await self._coordinator.transact(
+                        conditions=self.condition, puts=self.condition
+                    )
+                    if not result.succeeded:
+                        return
 
     async def release(self) -> None:
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(UnavailableError, NotFoundError):
             await self._coordinator.transact(conditions=self.condition, deletes=self._owned_keys)

@@ -17,7 +17,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head, decode_first_version, decode_head
+from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.rollbacks import refuse_after_rollback
 from refbank.server.ledger.tail import Tail
@@ -52,6 +52,7 @@ class Publication:
         self._services, self._archive, self._lease = services, archive, lease
         self._name, self._backlog = archive.name, backlog
         self._head_key, self._pending_key = keys.HEADS + self._name, keys.PENDING + self._name
+        self._part_type = archive.part_type
         self._head: Head | None = None
         self._version = 0  # the number that it publishes
         self._merged = Tail()
@@ -71,12 +72,13 @@ class Publication:
         return self._head.version if self._head else 0
 
     async def _read_tail(self, *, hold: bool) -> TransactionResult:
-        result = await self._services.coordinator.transact(
+        result = await self._archive.coordinator.transact(
             conditions=self._lease.condition,
             puts={keys.HOLDS + self._name: b"1"} if hold else None,
             reads=[
                 self._head_key,
                 self._pending_key,
+                keys.PART_TYPES + self._name,
                 keys.FIRST_VERSION,
                 keys.ROLLBACKS + self._name,
                 keys.DISK_RESETS,
@@ -95,14 +97,15 @@ class Publication:
         if self._pending_key not in seen.records:
             return
         self._head = decode_head(seen.records, self._name)
-        self._version = (
-            self._head.next_version if self._head else decode_first_version(seen.records)
-        )
+        first_version = max(decode_first_version(seen.records), self._part_type.first_version)
+        self._version = self._head.next_version if self._head else first_version
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         self.compaction = self._archive.compaction.get_stored(self._draft)
         progress = decisions.Progress(started_at, started_at)
         while True:
+            # The commit is conditional on `seen`, whereas the catalog may lack a new capacity.
+            self._part_type = decode_part_type(seen.records, self._name) or self._part_type
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
             draft = await self._run_round(Tail.decode(seen.records, self._name), progress)
             if draft is None:
@@ -132,7 +135,7 @@ class Publication:
 
     def _estimate_seconds(self, tail: Tail) -> list[tuple[Receipt, float]]:
         """Return the estimated merge time of each contribution that `tail` does not retract."""
-        estimates = self._backlog.estimate_seconds(self._archive.part_type, tail)
+        estimates = self._backlog.estimate_seconds(self._part_type, tail)
         retracted_ids = tail.retracted_ids
         return [
             (contribution.receipt, seconds)
@@ -188,11 +191,15 @@ class Publication:
         """Return whether the draft may write new bases: its change is large, and they fit."""
         base = self._draft
         # Each new row can also evict one.
+        capacity = self._part_type.capacity
         if base is None or not (
-            new.retractions or 2 * new.row_count > MAX_DELTA_FRACTION * base.row_count
+            new.retractions
+            or capacity != base.capacity
+            or 2 * new.row_count > MAX_DELTA_FRACTION * base.row_count
         ):
             return False
-        row_count = min(base.row_count + new.row_count, base.capacity)
+        kept_count = base.vector_count if capacity > base.capacity else base.row_count
+        row_count = min(kept_count + new.row_count, capacity)
         shard_bytes = estimate_base_bytes(row_count, base.dimension) // len(base.shards)
         sizes = dict.fromkeys(range(len(base.shards)), shard_bytes)
         try:
@@ -207,7 +214,7 @@ class Publication:
         if not recompute:
             await archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
             if tree := plan_merge_tasks(
-                archive.part_type, base, new.contributions, new.retracted_ids
+                self._part_type, base, new.contributions, new.retracted_ids
             ):
                 segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
                 bank_blobs = [base.digest, *segments] if base else []
@@ -222,7 +229,7 @@ class Publication:
                 self._name,
                 "refbank.banks.merging:build_draft",
                 archive.store.directory,
-                archive.part_type,
+                self._part_type,
                 base,
                 self._version,
                 new.contributions,
@@ -265,7 +272,7 @@ class Publication:
         reset_keys: list[str],
         elapsed_seconds: float,
     ) -> bool:
-        estimates = self._backlog.estimate_seconds(self._archive.part_type, self._merged)
+        estimates = self._backlog.estimate_seconds(self._part_type, self._merged)
         slowdown = self._head.merge_slowdown if self._head else 1.0
         head = Head(
             version=draft.version,
@@ -282,7 +289,7 @@ class Publication:
         )
         replicas = self._services.placement.get_replicas(self._name)
         self.is_committing = True
-        result = await self._services.coordinator.write_catalog(
+        result = await self._archive.coordinator.write_catalog(
             **vars(transaction), recipients={*self._archive.list_group(), *replicas}
         )
         self.is_committing = False

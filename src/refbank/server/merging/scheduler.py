@@ -30,9 +30,9 @@ class MergeScheduler:
         self._merges = SingleFlight()
 
     def _should_start(self, name: str, work: PendingWork) -> bool:
-        if name in self._catalog.rollbacks:
+        part_type = self._catalog.part_types.get(name)
+        if part_type is None or name in self._catalog.rollbacks:
             return False
-        part_type = self._catalog.part_types[name]
         group = self._catalog.list_group(part_type.group)
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
         view = LeaseView(
@@ -58,7 +58,7 @@ class MergeScheduler:
 
     async def _run_merge(self, name: str, work: PendingWork) -> None:
         archive = await self._archives.open_archive(name)
-        lease = Lease(self._services.coordinator, name)
+        lease = Lease(archive.coordinator, name)
         if not await lease.acquire(work.lease):
             return
         trigger_failpoint("publish-after-lease")

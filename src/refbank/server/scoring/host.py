@@ -70,6 +70,13 @@ class ShardHost:
         self._loading: dict[str, set[int]] = {}  # the shards of each running update
         self._loading_since: dict[str, float] = {}
         self._has_plan = self._lacks_memory = False
+        catalog.add_removal_listener(self._forget_part_type)
+
+    def _forget_part_type(self, name: str) -> None:
+        self._assigned.pop(name, None)
+        self._load_failures.record_success(name)
+        if self.replicas.pop(name, None) is not None:
+            self._peers.own_state_changed.notify()
 
     @property
     def can_load(self) -> bool:
@@ -162,6 +169,8 @@ class ShardHost:
             await replica.follow_head(self._catalog.heads[name], self._loading[name])
             self._load_failures.record_success(name)
         except Exception:
+            if name not in self._catalog.heads:  # It has been deleted.
+                return
             self._load_failures.record_failure(name, started_at, time.monotonic())
             await asyncio.sleep(1.0)
             raise

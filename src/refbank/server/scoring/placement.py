@@ -102,7 +102,8 @@ class Placement:
                 self._catalog.rates.get(name, {}).get(pool, 0.0),
             )
             for name, part_type in sorted(self._catalog.part_types.items())
-            if pool == CENTRAL_POOL or pool in part_type.settings.sites
+            if not part_type.is_retired
+            and (pool == CENTRAL_POOL or pool in part_type.settings.sites)
         ]
         inputs = (
             hosts,
@@ -120,7 +121,9 @@ class Placement:
         """Return the shards that each node, at any site, should hold."""
         pools = [CENTRAL_POOL, *self._catalog.part_types[name].settings.sites]
         return {
-            m: shards for pool in pools for m, shards in self.get_plan(pool, draft)[name].items()
+            m: shards
+            for pool in pools
+            for m, shards in self.get_plan(pool, draft).get(name, {}).items()
         }
 
     def is_loaded(self, name: str, assignment: Assignment) -> bool:
@@ -189,7 +192,7 @@ class Placement:
             return required <= {shard for member in staged for shard in central.get(member, ())}
 
         # A replica that sends heartbeats can still be unreachable from here, or unable to load.
-        central = self.get_plan(CENTRAL_POOL, draft)[name]
+        central = self.get_plan(CENTRAL_POOL, draft).get(name, {})
         required = {shard for shards in central.values() for shard in shards}
         replicas = self.get_replicas(name, draft)
         while True:
@@ -203,6 +206,6 @@ class Placement:
                     replicas,
                 )
             except UnavailableError:
-                replicas = central = self.get_plan(CENTRAL_POOL, draft, failed)[name]
+                replicas = central = self.get_plan(CENTRAL_POOL, draft, failed).get(name, {})
                 if not central:
                     raise

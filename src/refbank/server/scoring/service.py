@@ -11,6 +11,7 @@ from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.node_health import NodeHealth
+from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
@@ -32,6 +33,8 @@ class NotLoadedError(UnavailableError):
 
 
 def check_query(part_type: PartType, query: ScoreQuery) -> None:
+    check_part_type_id(part_type, query.part_type_id)
+    check_not_retired(part_type)
     check_extractor(part_type, query.extractor_id)
     if query.digest is not None:
         validate_digest(query.digest)
@@ -89,7 +92,7 @@ class ScoringService:
 
     async def find_route(self, name: str) -> Route:
         catalog = self._coordinator.catalog
-        await self._coordinator.find_part_type(name)
+        check_not_retired(await self._coordinator.find_part_type(name))
         if name not in catalog.heads:
             await self._coordinator.refresh_catalog()
             if name not in catalog.heads:
@@ -116,6 +119,8 @@ class ScoringService:
         """Search all of `shards` of one version on this node, or refuse."""
         assert options.caller is not None
         started_at, name = time.perf_counter(), part_type.name
+        # The name may have been reused since the request's header was checked.
+        check_part_type_id(await self._coordinator.find_part_type(name), query.part_type_id)
         replica = self._host.replicas.get(name)
         selected = replica.select_version(query, shards) if replica else None
         if selected is None:

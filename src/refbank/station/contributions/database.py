@@ -83,6 +83,8 @@ class Properties(msgspec.Struct, kw_only=True):
     foreign_discoveries: list[bool] | None = None  # see `is_id_shared`; None before the first sync
     cluster: ClusterIdentity | None = None  # whose rows cover the withheld patches
     extractor_id: str | None = None  # of the stored patches and held-out parts
+    part_type_id: str | None = None  # None: the name, as in state of release 0.3.0
+    is_part_type_unbound: bool = False  # no cluster has named the ID yet
 
 
 class Database:
@@ -111,7 +113,9 @@ class Database:
         found_version = self.run_query("PRAGMA user_version")[0][0]
         check_format_version(found_version, STATION_FORMAT_VERSION, str(self._path))
         if not self.run_query("SELECT 1 FROM properties"):
-            properties = Properties(part_type=part_type, station_id=station_id)
+            properties = Properties(
+                part_type=part_type, station_id=station_id, is_part_type_unbound=True
+            )
             self.insert_row("properties", msgspec.json.encode(properties))
 
     def close(self) -> None:

@@ -241,6 +241,7 @@ class Delivery:
                     residual_radius=entry.residual_radius,
                     batch_ids=entry.batch_ids,
                     extractor_id=bank.extractor_id,
+                    part_type_id=bank.part_type_id,
                     receipt_signature=entry.receipt_signature,
                     timeout_seconds=bank.timeout_seconds,
                 )

@@ -14,6 +14,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.part_type_ids import check_not_retired
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.database import Database, Properties
 from refbank.station.contributions.delivery import Delivery
@@ -88,6 +89,7 @@ class Synchronizer:
         with self._record_errors():
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
+            check_not_retired(bank.part_type_binding.fetch_part_type(bank.timeout_seconds))
             cluster, head = self._binding.identity, bank.read_head()
             delivery.reconcile_ledger(self._ledger, head)
             delivery.send_entries()

@@ -62,7 +62,11 @@ class OpeningCheck:
             if self._floor.value is None:  # After a lost disk, nothing bounds a stale node's error.
                 raise
             is_confirmed = False
-            head = client.survey_heads(self._bank.part_type, timeout_seconds=OPEN_TIMEOUT_SECONDS)
+            head = client.survey_heads(
+                self._bank.part_type,
+                part_type_id=self._bank.part_type_id,
+                timeout_seconds=OPEN_TIMEOUT_SECONDS,
+            )
         self._binding.check_identity(client.get_cluster_identity())
         has_replica = replica is not None and replica.has_stored_version
         self._floor.advance_to_head(*head, has_replica=has_replica)

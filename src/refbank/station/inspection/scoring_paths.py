@@ -71,6 +71,7 @@ class ClusterScorer:
             excluded_vector_ids=excluded_ids,
             priority=options.priority,
             extractor_id=query.extractor_id,
+            part_type_id=query.part_type_id,
             timeout_seconds=None if timeout_seconds is None else round(timeout_seconds, 3),
             fail_fast=options.priority == "live",
         )

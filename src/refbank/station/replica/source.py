@@ -7,10 +7,10 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from refbank.client.async_client import AsyncClient
-from refbank.client.sync_client import Client
 from refbank.errors import UnavailableError
 from refbank.protocol.heads import SignedHead
 from refbank.replication.source import HeadNotice, VersionSource
+from refbank.station.part_type_client import PartTypeClient
 from refbank.storage.blobs import BlobStore
 
 T = TypeVar("T")
@@ -19,19 +19,20 @@ T = TypeVar("T")
 class ClientSource:
     def __init__(
         self,
-        client: Client,
-        part_type: str,
+        bank: PartTypeClient,
         observe_head: Callable[[SignedHead], None],
         blobs: BlobStore,
     ) -> None:
         self._observe_head = observe_head
-        self._client, self._part_type, self._blobs = client, part_type, blobs
+        self._client, self._bank, self._blobs = bank.client, bank, blobs
         self._source: VersionSource | None = None
 
     async def _call_source(self, call: Callable[[VersionSource], Awaitable[T]]) -> T:
         async def run_call(client: AsyncClient) -> T:
             if self._source is None:
-                self._source = client.create_version_source(self._part_type, self._blobs)
+                self._source = client.create_version_source(
+                    self._bank.part_type, self._blobs, lambda: self._bank.part_type_id
+                )
             return await call(self._source)
 
         try:

@@ -1,0 +1,149 @@
+"""The calls of a part type's lifecycle."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+
+from refbank.client.calls.base import create_message
+from refbank.client.calls.scoring import ScoringCalls
+from refbank.client.calls.versions import VersionCalls
+from refbank.errors import ConflictError, NotFoundError, UnavailableError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import (
+    DEFAULT_CAPACITY,
+    DEFAULT_EPSILON,
+    CapacityRequest,
+    PartType,
+    PartTypeRequest,
+    PartTypeSettings,
+    Tombstone,
+)
+
+RESIZE_TIMEOUT_SECONDS = 3600.0
+_POLL_SECONDS = 0.25
+
+
+class PartTypeCalls(ScoringCalls, VersionCalls):
+    async def create_part_type(
+        self,
+        name: str,
+        dimension: int = 256,
+        capacity: int = DEFAULT_CAPACITY,
+        *,
+        extractor_id: str | None = None,
+        epsilon: float = DEFAULT_EPSILON,
+        shard_count: int | None = None,
+        is_restored: bool = False,
+        restored_id: str | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> PartType:
+        """Create the part type, or return it if it exists with the same parameters.
+
+        The name of a deleted part type gets a new `part_type_id`, and continues its version
+        numbers. With `is_restored`, the name and `restored_id` come from a backup, and the name
+        may differ from another only by case.
+        """
+        message = create_message(
+            PartTypeRequest,
+            dimension=dimension,
+            capacity=capacity,
+            extractor_id=extractor_id,
+            epsilon=epsilon,
+            shard_count=shard_count,
+        )
+        query = {"is_restored": int(is_restored), "restored_id": restored_id}
+        return await self._request(
+            "PUT", format_path(name), PartType, timeout_seconds, message=message, query=query
+        )
+
+    async def get_part_type(
+        self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
+    ) -> PartType:
+        """With `part_type_id`, raise NotFoundError if the name belongs to another part type."""
+        query = {"part_type_id": part_type_id}
+        return await self._request("GET", format_path(name), PartType, timeout_seconds, query=query)
+
+    async def list_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[PartType]:
+        return await self._request("GET", "/v1/part-types", list[PartType], timeout_seconds)
+
+    async def configure_part_type(
+        self,
+        name: str,
+        settings: PartTypeSettings,
+        *,
+        is_restored: bool = False,
+        timeout_seconds: float = TIMEOUT,
+    ) -> PartType:
+        path, query = format_path(name, "settings"), {"is_restored": int(is_restored)}
+        return await self._request(
+            "PUT", path, PartType, timeout_seconds, message=settings, query=query
+        )
+
+    async def resize_part_type(
+        self, name: str, capacity: int, *, timeout_seconds: float = RESIZE_TIMEOUT_SECONDS
+    ) -> Manifest | None:
+        """Change the capacity, and return the first head that is certified for it.
+
+        Return None if the part type has no version yet. After a timeout, the merge goes on.
+        """
+        message = create_message(CapacityRequest, capacity=capacity)
+        path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds
+        seconds = min(timeout_seconds, TIMEOUT)
+        part_type = await self._request("PUT", path, PartType, seconds, message=message)
+        while True:
+            try:
+                head = await self.get_manifest(name, timeout_seconds=seconds)
+            except NotFoundError:
+                head = None
+            if head is not None and head.capacity == message.capacity:
+                await self.raise_floor(name, head.version, head.digest)
+                return head
+            current = await self.get_part_type(
+                name, part_type_id=part_type.part_type_id, timeout_seconds=seconds
+            )
+            if head is None:
+                return None
+            if current.capacity not in (message.capacity, head.capacity):
+                raise ConflictError(f"another call has since set capacity={current.capacity}")
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"part_type={name!r} has capacity={capacity}, but no version with it within "
+                    f"timeout_seconds={timeout_seconds:g}; the merge goes on"
+                )
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def retire_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
+        """Stop uploads and scoring, and unload the bank. All stored data stays."""
+        return await self._request(
+            "PUT", format_path(name, "retirement"), PartType, timeout_seconds
+        )
+
+    async def reactivate_part_type(
+        self, name: str, *, timeout_seconds: float = TIMEOUT
+    ) -> PartType:
+        """Undo `retire_part_type`."""
+        path = format_path(name, "retirement")
+        return await self._request("DELETE", path, PartType, timeout_seconds)
+
+    async def delete_part_type(
+        self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
+    ) -> Tombstone:
+        """Delete the part type with all of its contributions and versions, for good.
+
+        `part_type_id` defaults to the name's current one. A retry never deletes a later one.
+        """
+        if part_type_id is None:
+            part_type = await self.get_part_type(name, timeout_seconds=timeout_seconds)
+            part_type_id = part_type.part_type_id
+        query = {"part_type_id": part_type_id}
+        return await self._request(
+            "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
+        )
+
+    async def list_deleted_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[Tombstone]:
+        """Return the tombstones from a quorum, oldest first."""
+        path = "/v1/deleted-part-types"
+        return await self._request("GET", path, list[Tombstone], timeout_seconds)

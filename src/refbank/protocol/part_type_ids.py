@@ -1,0 +1,75 @@
+"""Part type IDs, which tell the part types of one name apart. No I/O.
+
+The first part type of a name has that name as its ID. After a deletion, the next one is
+`NAME@GENERATION-RANDOM`; the random digits differ even if a restore repeats a generation. A
+request without an ID means the first one, so a caller that knows no IDs never reaches a later one.
+"""
+
+from __future__ import annotations
+
+import re
+import secrets
+
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.messages import PartType
+
+_SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-[0-9a-f]{8}")
+
+
+def create_part_type_id(name: str, generation: int) -> str:
+    return name if generation == 1 else f"{name}@{generation}-{secrets.token_hex(4)}"
+
+
+def parse_generation(name: str, part_type_id: str) -> int:
+    """Raise InvalidInputError unless `part_type_id` is an ID for `name`."""
+    if part_type_id == name:
+        return 1
+    match = _SUFFIX_PATTERN.fullmatch(part_type_id, len(name))
+    if match is None or not part_type_id.startswith(name):
+        raise InvalidInputError(
+            f"part_type_id={part_type_id!r:.100} is not an ID of part_type={name!r}"
+        )
+    return int(match[1])
+
+
+def encode_part_type_id(name: str, part_type_id: str) -> str | None:
+    """Omit a first ID from a request, since nodes of release 0.3.0 refuse the parameter."""
+    return None if part_type_id == name else part_type_id
+
+
+def is_later_id(part_type: PartType, part_type_id: str | None) -> bool:
+    name = part_type.name
+    generation = parse_generation(name, part_type_id or name)
+    return generation > parse_generation(name, part_type.part_type_id)
+
+
+def create_replacement_error(part_type: PartType, part_type_id: str | None) -> NotFoundError:
+    name, current_id = part_type.name, part_type.part_type_id
+    if part_type_id is None:
+        return NotFoundError(
+            f"the first part_type={name!r} was deleted, and the name now belongs to another part "
+            f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
+            "needs release 0.4.0 and a new state_directory"
+        )
+    return NotFoundError(
+        f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
+        f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
+        "state_directory"
+    )
+
+
+def check_part_type_id(part_type: PartType, part_type_id: str | None) -> None:
+    """Check a request against a node's copy of `part_type`, which may be outdated."""
+    if (part_type_id or part_type.name) == part_type.part_type_id:
+        return
+    if is_later_id(part_type, part_type_id):
+        raise UnavailableError(f"this node does not know part_type_id={part_type_id!r} yet")
+    raise create_replacement_error(part_type, part_type_id)
+
+
+def check_not_retired(part_type: PartType) -> None:
+    if part_type.is_retired:
+        raise NotFoundError(
+            f"part_type={part_type.name!r} is retired, so it takes no uploads and gives no scores; "
+            "`refbank part-type reactivate` undoes that"
+        )

@@ -1,0 +1,143 @@
+"""The endpoints of a part type's lifecycle."""
+
+from __future__ import annotations
+
+import msgspec
+from aiohttp import web
+
+from refbank.protocol.credentials import may_access_part_type
+from refbank.protocol.messages import (
+    GROUP_URLS_HEADER,
+    CapacityRequest,
+    PartType,
+    PartTypeRequest,
+    PartTypeSettings,
+    Tombstone,
+)
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
+from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
+from refbank.server.cluster import part_types
+from refbank.server.node import Node
+
+
+class RestoreQuery(msgspec.Struct, frozen=True):
+    is_restored: bool = False  # The names come from a backup, so they may differ only by case.
+
+
+class CreationQuery(RestoreQuery, frozen=True):
+    restored_id: str | None = None
+
+
+class LookupQuery(msgspec.Struct, frozen=True):
+    part_type_id: str | None = None
+
+
+class DeletionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    part_type_id: str  # confirms which part type of this name is meant
+
+
+class PartTypeApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._coordinator = node, node.coordinator
+
+    def list_endpoints(self) -> list[Endpoint]:
+        changes = [
+            ("PUT", PART_TYPE, self.create_part_type),
+            ("DELETE", PART_TYPE, self.delete_part_type),
+            ("PUT", PART_TYPE + "/settings", self.configure_part_type),
+            ("PUT", PART_TYPE + "/capacity", self.resize_part_type),
+            ("PUT", PART_TYPE + "/retirement", self.retire_part_type),
+            ("DELETE", PART_TYPE + "/retirement", self.reactivate_part_type),
+            ("POST", "/v1/restore/tombstones", self.restore_tombstone),
+        ]
+        return [
+            Endpoint("GET", "/v1/part-types", self.list_part_types, EVERYONE),
+            Endpoint("GET", PART_TYPE, self.get_part_type, EVERYONE),
+            Endpoint("GET", "/v1/deleted-part-types", self.list_deleted_part_types, READERS),
+            *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
+        ]
+
+    async def list_part_types(self, request: web.Request) -> web.Response:
+        by_name, credential = self._node.catalog.part_types, request[CREDENTIAL_KEY]
+        names = [name for name in sorted(by_name) if may_access_part_type(credential, name)]
+        return create_json_response([by_name[name] for name in names])
+
+    async def list_deleted_part_types(self, _: web.Request) -> web.Response:
+        await self._coordinator.refresh_catalog()
+        tombstones = self._node.catalog.tombstones.values()
+        return create_json_response(sorted(tombstones, key=lambda item: item.deleted_at))
+
+    async def get_part_type(self, request: web.Request) -> web.Response:
+        name, query = request.match_info["part_type"], parse_parameters(request.query, LookupQuery)
+        if query.part_type_id is None:
+            part_type = await self._coordinator.find_part_type(name)
+        else:
+            part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
+        response = create_json_response(part_type)
+        group = self._node.catalog.list_group(part_type.group)
+        response.headers[GROUP_URLS_HEADER] = " ".join(member.url for member in group)
+        return response
+
+    async def create_part_type(self, request: web.Request) -> web.Response:
+        name, query = (
+            request.match_info["part_type"],
+            parse_parameters(request.query, CreationQuery),
+        )
+        message = await read_message(request, PartTypeRequest)
+        restored_id = (query.restored_id or name) if query.is_restored else None
+        return create_json_response(
+            await part_types.create_part_type(self._coordinator, name, message, restored_id)
+        )
+
+    async def _find_part_type(self, request: web.Request) -> PartType:
+        await self._coordinator.refresh_catalog()
+        return await self._coordinator.find_part_type(request.match_info["part_type"])
+
+    async def configure_part_type(self, request: web.Request) -> web.Response:
+        settings = await read_message(request, PartTypeSettings)
+        part_type = await self._find_part_type(request)
+        query = parse_parameters(request.query, RestoreQuery)
+        updated = await part_types.configure_part_type(
+            self._coordinator, part_type, settings, is_restored=query.is_restored
+        )
+        return create_json_response(updated)
+
+    async def _update_part_type(
+        self, request: web.Request, action: str, **changes: object
+    ) -> web.Response:
+        part_type = await self._find_part_type(request)
+        await self._node.feature_level.require_upgraded_members(f"{action} a part type")
+        updated = await part_types.update_part_type(self._coordinator, part_type, **changes)
+        return create_json_response(updated)
+
+    async def resize_part_type(self, request: web.Request) -> web.Response:
+        capacity = (await read_message(request, CapacityRequest)).capacity
+        return await self._update_part_type(request, "resize", capacity=capacity)
+
+    async def retire_part_type(self, request: web.Request) -> web.Response:
+        return await self._update_part_type(request, "retire", is_retired=True)
+
+    async def reactivate_part_type(self, request: web.Request) -> web.Response:
+        return await self._update_part_type(request, "reactivate", is_retired=False)
+
+    async def delete_part_type(self, request: web.Request) -> web.Response:
+        name, query = (
+            request.match_info["part_type"],
+            parse_parameters(request.query, DeletionQuery),
+        )
+        await self._node.feature_level.require_upgraded_members("delete a part type")
+        tombstone = await part_types.delete_part_type(
+            self._coordinator, name, query.part_type_id, request[CREDENTIAL_KEY].subject
+        )
+        return create_json_response(tombstone)
+
+    async def restore_tombstone(self, request: web.Request) -> web.Response:
+        tombstone = await read_message(request, Tombstone)
+        await self._node.feature_level.require_upgraded_members("restore a deletion")
+        await part_types.restore_tombstone(self._coordinator, tombstone)
+        return create_json_response(tombstone)

@@ -1,0 +1,45 @@
+"""The cluster's feature level: what every member's release can handle, running or not."""
+
+from __future__ import annotations
+
+from refbank.errors import ConflictError
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import FEATURE_LEVEL
+from refbank.server.cluster.coordinator import Coordinator
+
+
+class FeatureLevel:
+    """The stored level never falls, so it also speaks for members that are down."""
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator, self._catalog = coordinator, coordinator.catalog
+        self._levels: dict[str, int] = {}  # the last one seen, by node ID
+
+    def _list_outdated_ids(self) -> list[str]:
+        outdated_ids = []
+        for member in self._catalog.list_members():
+            if (state := self._coordinator.peers.get_state(member)) is not None:
+                level = self._levels[member.node_id] = state.feature_level
+            else:
+                level = max(self._levels.get(member.node_id, 0), self._catalog.feature_level)
+            outdated_ids += [member.node_id] * (level < FEATURE_LEVEL)
+        return outdated_ids
+
+    async def record_level(self) -> None:
+        """Raise the stored level once each member has been seen with this release."""
+        if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
+            seen = await self._coordinator.transact(reads=[keys.CATALOG])
+            self._catalog.apply_snapshot(seen.records)
+            if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
+                await self._coordinator.write_catalog(
+                    {key: seen.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},
+                    {keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL},
+                )
+
+    async def require_upgraded_members(self, action: str) -> None:
+        await self.record_level()
+        if outdated_ids := self._list_outdated_ids():
+            raise ConflictError(
+                f"cannot {action} before every node runs release 0.4.0 or later; upgrade and "
+                f"start, or remove, {', '.join(outdated_ids[:10])}"
+            )

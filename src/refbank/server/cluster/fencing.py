@@ -1,0 +1,72 @@
+"""Confines metadata transactions to one part type ID.
+
+The store's keys hold names, which are reused. Without this, a node with an outdated catalog, or a
+request that outlasts a deletion, could write to the ledger of the name's next part type.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+from collections.abc import Mapping, Sequence
+
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import Position, decode_tombstones
+from refbank.server.cluster.coordinator import Coordinator, create_deletion_error
+from refbank.storage.metadata import MetadataStore, TransactionResult
+
+
+class FencedStore:
+    """Implements `MetadataStore`. Each call raises NotFoundError once the ID has a tombstone."""
+
+    def __init__(self, store: MetadataStore, name: str, part_type_id: str) -> None:
+        self._store, self._name, self._part_type_id = store, name, part_type_id
+        self._key = keys.TOMBSTONES + name
+        self._expected: int | bytes = 0  # a value, since a recovery renumbers the revisions
+
+    def _check_result(self, result: TransactionResult, reads: Sequence[str]) -> TransactionResult:
+        for tombstone in decode_tombstones(result.records, self._name):
+            if tombstone.part_type_id == self._part_type_id:
+                raise create_deletion_error(tombstone)
+        if keys.CATALOG in reads or self._key in reads:
+            return result
+        records = {key: record for key, record in result.records.items() if key != self._key}
+        return dataclasses.replace(result, records=records)
+
+    async def transact(
+        self,
+        *,
+        conditions: Mapping[str, int | bytes] | None = None,
+        puts: Mapping[str, bytes] | None = None,
+        deletes: Sequence[str] = (),
+        reads: Sequence[str] = (),
+    ) -> TransactionResult:
+        while True:
+            expected, is_write = self._expected, bool(puts or deletes)
+            result = await self._store.transact(
+                conditions={**(conditions or {}), self._key: expected} if is_write else conditions,
+                puts=puts,
+                deletes=deletes,
+                reads=[*reads, self._key],
+            )
+            checked, record = self._check_result(result, reads), result.records.get(self._key)
+            self._expected = record.value if record else 0
+            if not is_write or self._expected == expected:
+                return checked
+
+    async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
+        return self._check_result(await self._store.read_cached([*keys, self._key]), keys)
+
+    async def close(self) -> None:
+        """The node owns the store."""
+
+
+class FencedCoordinator(Coordinator):
+    def __init__(self, parent: Coordinator, name: str, part_type_id: str) -> None:
+        store = None if parent._store is None else FencedStore(parent._store, name, part_type_id)
+        super().__init__(
+            parent.catalog, parent.peers, store, store_has_quorum=parent._store_has_quorum
+        )
+        self._parent = parent
+
+    async def _check_store_position(self, known: Position) -> None:
+        await self._parent._check_store_position(known)  # which reports the problem

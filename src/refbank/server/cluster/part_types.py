@@ -1,0 +1,194 @@
+"""The lifecycle of a part type: created, changed, retired and deleted."""
+
+from __future__ import annotations
+
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.layout_rules import check_new_name, choose_group
+from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
+from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
+from refbank.protocol.part_type_ids import create_part_type_id, parse_generation
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import (
+    Catalog,
+    decode_head,
+    decode_part_type,
+    decode_tombstones,
+)
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.fencing import FencedCoordinator
+
+_SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
+
+logger = logging.getLogger(__name__)
+
+
+def _choose_group(catalog: Catalog) -> str:
+    used_bytes: Counter[str] = Counter()  # at full capacity
+    for part_type in catalog.part_types.values():
+        used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
+    return choose_group(catalog.list_members(), used_bytes)
+
+
+def _select_identity(
+    name: str, tombstones: Sequence[Tombstone], restored_id: str | None
+) -> dict[str, Any]:
+    """Return the ID and the first version number of a new part type."""
+    if restored_id in [tombstone.part_type_id for tombstone in tombstones]:
+        raise ConflictError(
+            f"part_type_id={restored_id!r} was deleted from this cluster; restore it into a new one"
+        )
+    generation = 1 + max((parse_generation(name, t.part_type_id) for t in tombstones), default=0)
+    return {
+        "part_type_id": restored_id or create_part_type_id(name, generation),
+        "first_version": max((tombstone.next_version for tombstone in tombstones), default=1),
+    }
+
+
+async def create_part_type(
+    coordinator: Coordinator, name: str, request: PartTypeRequest, restored_id: str | None = None
+) -> PartType:
+    """A restored name is not new, so it may differ from another only by case."""
+    key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
+    parameters = msgspec.structs.asdict(request)
+    shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
+    resolved = dict(parameters)
+    resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
+    if restored_id is not None:
+        parse_generation(name, restored_id)
+        parameters["part_type_id"] = restored_id
+    # The catalog may lack a deletion, so even an existing part type is read from a quorum.
+    seen = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
+    while (existing := decode_part_type(seen.records, name)) is None:
+        catalog.apply_snapshot(seen.records)
+        if restored_id is None:
+            check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
+        identity = _select_identity(name, decode_tombstones(seen.records, name), restored_id)
+        part_type = PartType(name=name, group=_choose_group(catalog), **resolved, **identity)
+        checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
+        await coordinator.write_catalog(
+            {k: seen.get_revision(k) for k in checked_keys},
+            {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()},
+        )
+        seen = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
+    catalog.apply_snapshot(seen.records)
+    for parameter, value in parameters.items():
+        if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):
+            raise ConflictError(
+                f"part_type={name!r} exists with {parameter}={getattr(existing, parameter)!r}, "
+                f"not {value!r}"
+                + "; `refbank part-type resize` changes it"
+                * (parameter == "capacity")
+            )
+    return existing
+
+
+async def update_part_type(
+    coordinator: Coordinator, part_type: PartType, **changes: Any
+) -> PartType:
+    """Set fields of `part_type`, and keep concurrent changes to the others.
+
+    A new capacity rewrites the pending key. That fails the commit of a running merge, so every
+    version that is committed afterwards has the new capacity.
+    """
+    name = part_type.name
+    coordinator = FencedCoordinator(coordinator, name, part_type.part_type_id)
+    key, pending_key = keys.PART_TYPES + name, keys.PENDING + name
+    while True:
+        seen = await coordinator.transact(reads=[key, keys.HEADS + name, pending_key])
+        if (current := decode_part_type(seen.records, name)) is None:
+            raise NotFoundError(f"part_type={name!r} does not exist")
+        updated = msgspec.structs.replace(current, **changes)
+        conditions, puts = {key: seen.get_revision(key)}, {key: msgspec.json.encode(updated)}
+        if updated.capacity != current.capacity:
+            if keys.HEADS + name in seen.records or pending_key in seen.records:
+                puts[pending_key] = b"1"
+            else:  # An empty part type publishes nothing.
+                conditions |= {keys.HEADS + name: 0, pending_key: 0}
+        if (await coordinator.write_catalog(conditions, puts)).succeeded:
+            return updated
+
+
+async def configure_part_type(
+    coordinator: Coordinator,
+    part_type: PartType,
+    settings: PartTypeSettings,
+    *,
+    is_restored: bool = False,
+) -> PartType:
+    if not is_restored:
+        sites = {m.site for m in coordinator.catalog.list_members()} | {*part_type.settings.sites}
+        for site in settings.sites:
+            check_new_name(site, sites, "site")
+            sites.add(site)
+    return await update_part_type(coordinator, part_type, settings=settings)
+
+
+async def delete_part_type(
+    coordinator: Coordinator, name: str, part_type_id: str, deleted_by: str
+) -> Tombstone:
+    """Replace all of the part type's metadata with a tombstone, in one transaction.
+
+    Each node deletes its files once its catalog has the tombstone. A repeated call returns the
+    same tombstone, and never deletes a later part type of that name.
+    """
+    parse_generation(validate_name(name, "part_type"), part_type_id)
+    key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
+    checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
+    while True:
+        seen = await coordinator.transact(reads=checked_keys)
+        tombstones = decode_tombstones(seen.records, name)
+        if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
+            return tombstone
+        part_type, head = decode_part_type(seen.records, name), decode_head(seen.records, name)
+        if part_type is None or part_type.part_type_id != part_type_id:
+            raise NotFoundError(f"part_type_id={part_type_id!r} does not exist")
+        if rollback_key in seen.records:  # The lost version numbers would be issued again.
+            raise ConflictError(
+                f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
+                "recover` first"
+            )
+        tombstone = Tombstone(
+            name=name,
+            part_type_id=part_type_id,
+            last_version=head.version if head else 0,
+            next_version=head.next_version if head else part_type.first_version,
+            deleted_at=time.time(),
+            deleted_by=deleted_by,
+        )
+        result = await coordinator.write_catalog(
+            {k: seen.get_revision(k) for k in checked_keys},
+            {key: msgspec.json.encode([*tombstones, tombstone])},
+            keys.list_part_type_keys(name),
+        )
+        if result.succeeded:
+            logger.warning("deleted a part type", extra={"fields": tombstone})
+            return tombstone
+
+
+async def restore_tombstone(coordinator: Coordinator, tombstone: Tombstone) -> None:
+    """Record a deletion from a backup, so that the ID is never issued again."""
+    name = validate_name(tombstone.name, "name")
+    parse_generation(name, tombstone.part_type_id)
+    key = keys.TOMBSTONES + name
+    checked_keys = [key, keys.PART_TYPES + name]
+    while True:
+        seen = await coordinator.transact(reads=checked_keys)
+        tombstones = decode_tombstones(seen.records, name)
+        if tombstone.part_type_id in [item.part_type_id for item in tombstones]:
+            return
+        part_type = decode_part_type(seen.records, name)
+        if part_type is not None and part_type.part_type_id == tombstone.part_type_id:
+            raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
+        await coordinator.write_catalog(
+            {k: seen.get_revision(k) for k in checked_keys},
+            {key: msgspec.json.encode([*tombstones, tombstone])},
+        )

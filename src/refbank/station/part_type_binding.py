@@ -1,0 +1,45 @@
+"""The part type ID that a state directory belongs to."""
+
+from __future__ import annotations
+
+import contextlib
+
+from refbank.client.sync_client import Client
+from refbank.errors import NotFoundError
+from refbank.protocol.messages import PartType
+from refbank.station.contributions.database import Database
+
+
+class PartTypeBinding:
+    """Thread-safe. Every score and upload names `part_type_id`, and the nodes refuse another."""
+
+    def __init__(self, database: Database, client: Client) -> None:
+        self._database, self._client = database, client
+        properties = database.read_properties()
+        self._name, self._is_unbound = properties.part_type, properties.is_part_type_unbound
+        self.part_type_id = properties.part_type_id or self._name
+
+    def _store_id(self, part_type_id: str | None) -> None:
+        with self._database.update_properties() as properties:
+            properties.part_type_id = part_type_id
+            properties.is_part_type_unbound = part_type_id is None
+        self.part_type_id, self._is_unbound = part_type_id or self._name, part_type_id is None
+
+    def bind_part_type(self, timeout_seconds: float) -> None:
+        """Adopt the name's current part type, if it has one and the directory has none yet."""
+        if self._is_unbound:
+            with contextlib.suppress(NotFoundError):
+                self.fetch_part_type(timeout_seconds)
+
+    def unbind_part_type(self) -> None:
+        self._store_id(None)
+
+    def fetch_part_type(self, timeout_seconds: float) -> PartType:
+        """Raise NotFoundError if the directory's part type is deleted, even if its name exists."""
+        if self._is_unbound:
+            part_type = self._client.get_part_type(self._name, timeout_seconds=timeout_seconds)
+            self._store_id(part_type.part_type_id)
+            return part_type
+        return self._client.get_part_type(
+            self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
+        )

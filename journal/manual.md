@@ -1,0 +1,23 @@
+# The manual
+
+## Problem
+
+`docs/` had 34,000 words in one voice for three readers. A plant's engineer had no path from images to a verdict, and
+met seeds, commit hashes and tuning constants before any term was defined. Its AUROC of 0.94 came from a split by image;
+by physical tile it is 0.86.
+
+## Decision
+
+Guides and the reference stay in `docs/` under their old names, so that links from deployed files keep working. Mechanisms
+went to `docs/internals/`, proofs to `docs/proofs/`, and the tables of single runs unchanged to `journal/runs-*.md`.
+
+The tutorial's test executes the page's own code blocks. A separate example script would have been simpler, but could
+drift from the page. With torch, it needs 5 GB and a download, so `make test` runs the same blocks with a stand-in extractor.
+
+## Wrong guesses
+
+- Raw pixels looked like a fair stand-in. Screening held the second station's upload, although both had the same
+  distribution: the bore's edge is 4 to 5% of the patches, at 5 to 8 times the distances of the flat surface. Sorting the
+  pixels or projecting them changed nothing. The ResNet's features pass.
+- Torch's default of one thread for each core looked harmless. With 22 threads on an overloaded machine, 20 images had not
+  finished after 4 minutes. With 2 threads, the whole tutorial took under 2 minutes.

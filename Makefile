@@ -18,9 +18,11 @@ demo: install
 test: lint etcd chromium
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
 
-# The tests that start no node, in the directories where those are fast.
-QUICK_TESTS := tests/test_*.py $(addprefix tests/,banks client coreset distribution history \
-  protocol server station)
+# The tests that start no node, without the slow numerical ones.
+QUICK_TESTS := tests/test_*.py \
+  $(addprefix tests/,banks client coreset distribution history protocol server station) \
+  $(patsubst %,--ignore=tests/%.py,banks/test_merging banks/test_routing coreset/test_greedy \
+  coreset/test_repair server/test_peers server/test_screening_rule)
 
 test-quick: .venv/installed-test
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --no-cluster $(QUICK_TESTS) $(PYTEST_ARGUMENTS)

@@ -186,16 +186,16 @@ did not end its event loop. That loop now has its own.
 | A restored disk cannot count past its lost history | `server/rejoin/progress.py` | `metadata/test_progress.py`: `test_restored_disk_cannot_count_past_its_lost_history` |  |
 | A disk from before a recovery is stale | `server/rejoin/progress.py` | `metadata/test_progress.py`: `test_generations_and_epochs_supersede_counters` |  |
 | Another node's disk counts as empty | `server/rejoin/state.py` | `metadata/test_progress.py`: `test_corrupt_or_foreign_state_file_neither_resumes_nor_bootstraps` |  |
-| An empty directory does not bootstrap | `server/rejoin/rejoin.py` | `metadata/test_returning_nodes.py`: `test_empty_directories_never_form_a_cluster` |  |
+| An empty directory does not bootstrap | `server/membership/rejoin.py` | `metadata/test_returning_nodes.py`: `test_empty_directories_never_form_a_cluster` |  |
 | A boot is recorded on a majority | `server/rejoin/exchange.py` | `metadata/test_rejoin_rules.py`: `test_boot_counts_as_recorded_only_once_a_majority_has_synced_it` | yes |
 | Only a synced record confirms a boot | `server/rejoin/exchange.py` | `metadata/test_rejoin_rules.py`: `test_boot_counts_as_recorded_only_once_a_majority_has_synced_it` | yes |
 | A majority waits for late peers | `server/rejoin/exchange.py` | `metadata/test_returning_nodes.py`: `test_majority_waits_for_a_peer_that_starts_late` |  |
-| A stale verdict is stored first | `server/rejoin/rejoin.py` | `metadata/test_rejoin_rules.py`: `test_stale_disk_is_recorded_locally_and_in_the_store_before_its_repair` | yes |
-| A stale disk resets its key | `server/rejoin/rejoin.py` | `metadata/test_rejoin_rules.py`: `test_stale_disk_is_recorded_locally_and_in_the_store_before_its_repair` | yes |
-| A stale disk is repaired before it counts | `server/rejoin/rejoin.py` | `metadata/test_membership.py`: `test_one_node_grows_to_three_and_is_removed` |  |
-| A stale disk does not score | `server/rejoin/rejoin.py` | `metadata/test_returning_nodes.py`: `test_old_disk_counts_only_after_its_blobs_are_repaired` |  |
-| A removal resets the node's key | `server/rejoin/membership.py` | `metadata/test_rejoin_rules.py`: `test_removal_needs_complete_copies_on_a_majority_and_resets_the_disk` | yes |
-| A removal waits for complete copies on a majority | `server/rejoin/membership.py` | `metadata/test_rejoin_rules.py`: `test_removal_needs_complete_copies_on_a_majority_and_resets_the_disk` | yes |
+| A stale verdict is stored first | `server/membership/rejoin.py` | `metadata/test_rejoin_rules.py`: `test_stale_disk_is_recorded_locally_and_in_the_store_before_its_repair` | yes |
+| A stale disk resets its key | `server/membership/rejoin.py` | `metadata/test_rejoin_rules.py`: `test_stale_disk_is_recorded_locally_and_in_the_store_before_its_repair` | yes |
+| A stale disk is repaired before it counts | `server/membership/rejoin.py` | `metadata/test_membership.py`: `test_one_node_grows_to_three_and_is_removed` |  |
+| A stale disk does not score | `server/membership/rejoin.py` | `metadata/test_returning_nodes.py`: `test_old_disk_counts_only_after_its_blobs_are_repaired` |  |
+| A removal resets the node's key | `server/membership/changes.py` | `metadata/test_rejoin_rules.py`: `test_removal_needs_complete_copies_on_a_majority_and_resets_the_disk` | yes |
+| A removal waits for complete copies on a majority | `server/membership/changes.py` | `metadata/test_rejoin_rules.py`: `test_removal_needs_complete_copies_on_a_majority_and_resets_the_disk` | yes |
 | etcd's log is verified at start | `server/etcd/member.py` | `metadata/test_rejoin_rules.py`: `test_etcd_does_not_start_on_a_log_that_has_lost_entries` | yes |
 | etcd's database equals the majority's | `server/etcd/verification.py` | `metadata/test_corruption.py`: `test_corrupt_member_is_replaced_before_it_serves` |  |
 | A SQLite file below a revision mark is refused | `storage/sqlite_store.py` | `metadata/test_sqlite_guard.py`: `test_node_that_missed_the_last_commit_refuses_the_old_file` |  |

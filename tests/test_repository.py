@@ -39,6 +39,14 @@ def test_packages_import_only_those_above_them_in_the_architecture_guide():
         assert not list_imported_packages(path) & set(layers), path
 
 
+def test_packages_that_admit_a_node_import_no_later_one():
+    names = ["identity", "rejoin", "etcd", "membership"]
+    for index, name in enumerate(names):
+        for path in (SOURCE_DIRECTORY / "server" / name).glob("*.py"):
+            imported = re.findall(r"refbank\.server\.(\w+)", path.read_text("utf-8"))
+            assert not set(imported) & set(names[index + 1 :]), path
+
+
 def test_only_the_demo_imports_the_testing_package():
     for path in (SOURCE_DIRECTORY / "cli").glob("*.py"):
         assert "testing" not in list_imported_packages(path), path

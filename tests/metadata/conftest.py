@@ -20,7 +20,7 @@ from refbank.protocol.messages import ErrorResponse, Member
 from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
 from refbank.server.config import read_node_config
-from refbank.server.rejoin.rejoin import Rejoin
+from refbank.server.membership.rejoin import Rejoin
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.system.files import create_directory
 

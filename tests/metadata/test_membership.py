@@ -7,7 +7,7 @@ from refbank.protocol.messages import PartType
 from refbank.server.cluster import keys
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd.cluster import EtcdCluster
-from refbank.server.rejoin import rejoin as admission
+from refbank.server.membership import rejoin as admission
 
 BOTH_STORES = pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
 

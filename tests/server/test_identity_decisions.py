@@ -11,7 +11,7 @@ from refbank.protocol.identity import ClusterIdentity, add_ancestors, encode_ide
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.identity import ballots
-from refbank.server.identity.join_decision import IdentityReport, JoinDecision, decide_standing
+from refbank.server.identity.join_decision import IdentityReport, JoinDecision, decide_join
 from refbank.server.identity.store import ClusterStore
 from refbank.server.identity.upgrade_check import find_catalog_conflict
 from refbank.storage.metadata import Record
@@ -29,13 +29,11 @@ def create_report(identity, **fields):
 
 
 def decide_for_voter(own, options=None, **peers):
-    return decide_standing(
-        "a", {"a": own, **peers}, VOTER_IDS, is_cache_only=False, **options or {}
-    )
+    return decide_join("a", {"a": own, **peers}, VOTER_IDS, is_cache_only=False, **options or {})
 
 
 def decide_for_cache(own, options=None, **peers):
-    return decide_standing("s", {"s": own, **peers}, VOTER_IDS, is_cache_only=True, **options or {})
+    return decide_join("s", {"s": own, **peers}, VOTER_IDS, is_cache_only=True, **options or {})
 
 
 class TestStanding:

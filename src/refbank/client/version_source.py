@@ -26,6 +26,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
 from refbank.protocol.transport import ForeignNodeError, NodeUnreachableError
+from refbank.quorum import is_majority
 from refbank.replication.downloads import (
     Download,
     RemoteBlob,
@@ -181,7 +182,7 @@ class ClusterVersionSource:
                 if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
                     errors.clear()
                     break
-                if 2 * len(refusals.keys() & self._endpoints) > len(set(self._endpoints)):
+                if is_majority(len(refusals.keys() & self._endpoints), len(set(self._endpoints))):
                     raise next(error for url, error in refusals.items() if url in self._endpoints)
         finally:
             for task in tasks:

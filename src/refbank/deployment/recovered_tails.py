@@ -14,6 +14,7 @@ from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.messages import Member, Tombstone
+from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import (
@@ -179,7 +180,9 @@ class TailRecovery:
                 key for key in group if part_type_id not in by_node[key].initialized_names
             ]
             result.unread_node_ids.update(unread_ids)
-            if 2 * len(unread_ids) > len(group):  # They alone can have acknowledged an entry.
+            if is_majority(
+                len(unread_ids), len(group)
+            ):  # They alone can have acknowledged an entry.
                 result.incomplete_part_types.append(name)
             if entries:
                 trusted = self._list_trusted(name, old_records)

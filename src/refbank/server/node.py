@@ -31,12 +31,12 @@ from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
 from refbank.server.ledger.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.ledger.rollbacks import Rollbacks
+from refbank.server.membership.rejoin import Rejoin
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.publication import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
-from refbank.server.rejoin.rejoin import Rejoin
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
@@ -237,7 +237,7 @@ class Node:
                 for loop in loops:
                     group.create_task(loop)
 
-        activities = [run_loops(), self.identity.wait_until_outvoted()]
+        activities = [run_loops(), self.identity.wait_until_superseded()]
         if self.config.member.is_spare:
             spare = Spare(self.catalog, peers, self.config.replacement_delay_seconds)
             loops.append(run_periodically(spare.request_replacement, 1.0))

@@ -5,12 +5,13 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Sequence
 
 from refbank.protocol.messages import ClusterStatus, NodeStatus, Problem
+from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import MAX_BACKLOG_AGE_SECONDS
 
 
 def count_tolerated_failures(nodes: Sequence[NodeStatus]) -> int:
     """Return how many more of `nodes` can fail; negative if they have no writable majority."""
-    return sum(node.admitted and node.can_write for node in nodes) - (len(nodes) // 2 + 1)
+    return sum(node.admitted and node.can_write for node in nodes) - compute_majority(len(nodes))
 
 
 def list_storage_groups(nodes: Iterable[NodeStatus]) -> dict[str, list[NodeStatus]]:

@@ -54,9 +54,9 @@ class RestoreApi:
         cluster issued, even if that cluster was itself restored.
         """
         while True:
-            seen = await self._coordinator.transact(reads=[keys.FIRST_VERSION])
-            version = max(decode_first_version(seen.records), time.time_ns() // 10**6)
-            conditions = {keys.FIRST_VERSION: seen.get_revision(keys.FIRST_VERSION)}
+            snapshot = await self._coordinator.transact(reads=[keys.FIRST_VERSION])
+            version = max(decode_first_version(snapshot.records), time.time_ns() // 10**6)
+            conditions = {keys.FIRST_VERSION: snapshot.get_revision(keys.FIRST_VERSION)}
             puts = {keys.FIRST_VERSION: b"%d" % version}
             if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:
                 return create_json_response(version)
@@ -75,18 +75,18 @@ class RestoreApi:
             if ancestor.authority_digest is not None:
                 validate_digest(ancestor.authority_digest)
         while True:
-            seen = await self._coordinator.transact(reads=[keys.IDENTITY, keys.FIRST_VERSION])
-            if (identity := decode_identity(seen.records)) is None:
+            snapshot = await self._coordinator.transact(reads=[keys.IDENTITY, keys.FIRST_VERSION])
+            if (identity := decode_identity(snapshot.records)) is None:
                 raise UnavailableError("the cluster has not recorded its identity yet")
             restored = add_ancestors(identity, lineage, time.time_ns() // 10**6)
-            if restored == identity or keys.FIRST_VERSION not in seen.records:
+            if restored == identity or keys.FIRST_VERSION not in snapshot.records:
                 return create_json_response(identity)  # The backup is of this cluster.
             if len(ancestors := restored.ancestors) > _MAX_ANCESTOR_COUNT:
                 # The oldest one relates all the clusters in between.
                 ancestors = (*ancestors[: _MAX_ANCESTOR_COUNT - 1], ancestors[-1])
                 restored = msgspec.structs.replace(restored, ancestors=ancestors)
             result = await self._coordinator.write_catalog(
-                {keys.IDENTITY: seen.get_revision(keys.IDENTITY)},
+                {keys.IDENTITY: snapshot.get_revision(keys.IDENTITY)},
                 {keys.IDENTITY: encode_identity(restored).encode()},
             )
             if result.succeeded:
@@ -156,15 +156,15 @@ class RestoreApi:
                 f"the manifest has (part_type, dimension, shard_count) = {found}; "
                 f"expected {expected}"
             )
-        seen = await self._coordinator.transact(reads=[head_key, keys.FIRST_VERSION])
-        if keys.FIRST_VERSION not in seen.records:
+        snapshot = await self._coordinator.transact(reads=[head_key, keys.FIRST_VERSION])
+        if keys.FIRST_VERSION not in snapshot.records:
             raise ConflictError("no restore has begun; call POST /v1/restore first")
-        if decode_head(seen.records, name) is None:
+        if decode_head(snapshot.records, name) is None:
             await self._replicate_chain(archive, manifest)
             head = Head(
                 version=manifest.version,
                 digest=manifest.digest,
-                next_version=max(decode_first_version(seen.records), manifest.version + 1),
+                next_version=max(decode_first_version(snapshot.records), manifest.version + 1),
                 row_count=manifest.row_count,
                 coverage_radius=manifest.coverage_radius,
                 published_at=manifest.created_at,

@@ -17,6 +17,7 @@ from refbank.protocol.ledger import Contribution, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
+from refbank.quorum import compute_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
 from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
@@ -138,7 +139,7 @@ class Archive:
 
     async def _store_on_majority(self, request: StoreRequest, *, wait_for_all: bool) -> list[str]:
         own_id, group = self._peers.member.node_id, self.list_group()
-        majority_count, reset_keys = len(group) // 2 + 1, []
+        majority_count, reset_keys = compute_majority(len(group)), []
         request = msgspec.structs.replace(request, part_type_id=self.part_type_id)
 
         async def store_on_member(member: Member) -> None:

@@ -35,11 +35,11 @@ async def create_credential(
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
     while True:
-        seen = await coordinator.transact(reads=[subject_key])
+        snapshot = await coordinator.transact(reads=[subject_key])
         subjects = {c.subject for c in await list_credentials(coordinator) if not c.revoked}
         check_new_name(request.subject, subjects, "subject")
         result = await coordinator.transact(
-            conditions={subject_key: seen.get_revision(subject_key)},
+            conditions={subject_key: snapshot.get_revision(subject_key)},
             puts={key: msgspec.json.encode(issued.credential), subject_key: b""},
         )
         if result.succeeded:

@@ -15,6 +15,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member, PartType, Problem, Tombstone
 from refbank.protocol.part_type_ids import create_replacement_error, is_later_id
+from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL,
@@ -77,7 +78,7 @@ class Coordinator:
         admitted_count = 0
         for check in asyncio.as_completed(checks):
             admitted_count += await check
-            if 2 * admitted_count > len(voters):
+            if is_majority(admitted_count, len(voters)):
                 return
         await self.store.read_cached([])  # An outdated file is the cause, and its error says so.
         raise UnavailableError(f"no quorum: {admitted_count} of {len(voters)} voting nodes are up")

@@ -66,20 +66,20 @@ async def create_part_type(
         parse_generation(name, restored_id)
         parameters["part_type_id"] = restored_id
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
-    seen = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
-    while (existing := decode_part_type(seen.records, name)) is None:
-        catalog.apply_snapshot(seen.records)
+    snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
+    while (existing := decode_part_type(snapshot.records, name)) is None:
+        catalog.apply_snapshot(snapshot.records)
         if restored_id is None:
             check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
-        identity = _select_identity(name, decode_tombstones(seen.records, name), restored_id)
+        identity = _select_identity(name, decode_tombstones(snapshot.records, name), restored_id)
         part_type = PartType(name=name, group=_choose_group(catalog), **resolved, **identity)
         checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
         await coordinator.write_catalog(
-            {k: seen.get_revision(k) for k in checked_keys},
+            {k: snapshot.get_revision(k) for k in checked_keys},
             {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()},
         )
-        seen = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
-    catalog.apply_snapshot(seen.records)
+        snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
+    catalog.apply_snapshot(snapshot.records)
     for parameter, value in parameters.items():
         if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):
             raise ConflictError(
@@ -103,13 +103,13 @@ async def update_part_type(
     coordinator = FencedCoordinator(coordinator, name, part_type.part_type_id)
     key, pending_key = keys.PART_TYPES + name, keys.PENDING + name
     while True:
-        seen = await coordinator.transact(reads=[key, keys.HEADS + name, pending_key])
-        if (current := decode_part_type(seen.records, name)) is None:
+        snapshot = await coordinator.transact(reads=[key, keys.HEADS + name, pending_key])
+        if (current := decode_part_type(snapshot.records, name)) is None:
             raise NotFoundError(f"part_type={name!r} does not exist")
         updated = msgspec.structs.replace(current, **changes)
-        conditions, puts = {key: seen.get_revision(key)}, {key: msgspec.json.encode(updated)}
+        conditions, puts = {key: snapshot.get_revision(key)}, {key: msgspec.json.encode(updated)}
         if updated.capacity != current.capacity:
-            if keys.HEADS + name in seen.records or pending_key in seen.records:
+            if keys.HEADS + name in snapshot.records or pending_key in snapshot.records:
                 puts[pending_key] = b"1"
             else:  # An empty part type publishes nothing.
                 conditions |= {keys.HEADS + name: 0, pending_key: 0}
@@ -144,14 +144,17 @@ async def delete_part_type(
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
     checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
     while True:
-        seen = await coordinator.transact(reads=checked_keys)
-        tombstones = decode_tombstones(seen.records, name)
+        snapshot = await coordinator.transact(reads=checked_keys)
+        tombstones = decode_tombstones(snapshot.records, name)
         if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
             return tombstone
-        part_type, head = decode_part_type(seen.records, name), decode_head(seen.records, name)
+        part_type, head = (
+            decode_part_type(snapshot.records, name),
+            decode_head(snapshot.records, name),
+        )
         if part_type is None or part_type.part_type_id != part_type_id:
             raise NotFoundError(f"part_type_id={part_type_id!r} does not exist")
-        if rollback_key in seen.records:  # The lost version numbers would be issued again.
+        if rollback_key in snapshot.records:  # The lost version numbers would be issued again.
             raise ConflictError(
                 f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
                 "recover` first"
@@ -165,7 +168,7 @@ async def delete_part_type(
             deleted_by=deleted_by,
         )
         result = await coordinator.write_catalog(
-            {k: seen.get_revision(k) for k in checked_keys},
+            {k: snapshot.get_revision(k) for k in checked_keys},
             {key: msgspec.json.encode([*tombstones, tombstone])},
             keys.list_part_type_keys(name),
         )
@@ -181,14 +184,14 @@ async def restore_tombstone(coordinator: Coordinator, tombstone: Tombstone) -> N
     key = keys.TOMBSTONES + name
     checked_keys = [key, keys.PART_TYPES + name]
     while True:
-        seen = await coordinator.transact(reads=checked_keys)
-        tombstones = decode_tombstones(seen.records, name)
+        snapshot = await coordinator.transact(reads=checked_keys)
+        tombstones = decode_tombstones(snapshot.records, name)
         if tombstone.part_type_id in [item.part_type_id for item in tombstones]:
             return
-        part_type = decode_part_type(seen.records, name)
+        part_type = decode_part_type(snapshot.records, name)
         if part_type is not None and part_type.part_type_id == tombstone.part_type_id:
             raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         await coordinator.write_catalog(
-            {k: seen.get_revision(k) for k in checked_keys},
+            {k: snapshot.get_revision(k) for k in checked_keys},
             {key: msgspec.json.encode([*tombstones, tombstone])},
         )

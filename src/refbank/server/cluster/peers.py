@@ -21,6 +21,7 @@ from blake3 import blake3
 from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
+from refbank.quorum import is_majority
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
 from refbank.server.cluster.heartbeat_tree import (
     INITIAL_CURSOR,
@@ -138,7 +139,7 @@ class Peers:
     def has_quorum(self) -> bool:
         """Return whether a majority of the voters is live and admitted."""
         voters = self._catalog.list_voters()
-        return 2 * len(self.list_admitted(voters)) > len(voters)
+        return is_majority(len(self.list_admitted(voters)), len(voters))
 
     def list_writable(self, members: Iterable[Member]) -> list[Member]:
         """Return the admitted `members` whose disks accept writes."""

@@ -14,6 +14,7 @@ import msgspec
 
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
+from refbank.quorum import is_majority
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.cluster.peers import Peers
 from refbank.server.config import NodeConfig
@@ -50,7 +51,7 @@ class Spare:
         loss, every node therefore has the whole delay to return.
         """
         voters, own = self._catalog.list_voters(), self._peers.member
-        has_quorum = 2 * len(self._peers.list_admitted(voters)) > len(voters)
+        has_quorum = is_majority(len(self._peers.list_admitted(voters)), len(voters))
         self._unreachable_since = {
             member: self._unreachable_since.get(member, now)
             for member in self._catalog.list_members()

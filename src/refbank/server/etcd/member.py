@@ -18,6 +18,7 @@ from refbank.errors import RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
+from refbank.quorum import is_majority
 from refbank.server.concurrency import log_failure
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.cluster import EtcdCluster, RaftMember
@@ -42,7 +43,6 @@ from refbank.server.etcd.version import (
 )
 from refbank.server.etcd.wal import (
     LogScrubber,
-    WalChecksum,
     WalReader,
     is_log_of_other_member,
     list_wal_files,
@@ -50,7 +50,7 @@ from refbank.server.etcd.wal import (
 )
 from refbank.server.rejoin.exchange import ProgressExchange
 from refbank.server.rejoin.progress import StaleDiskError
-from refbank.server.rejoin.state import EtcdOrigin, StateFile
+from refbank.server.rejoin.state import EtcdOrigin, StateFile, WalChecksum
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import encode_transaction
 
@@ -327,7 +327,7 @@ class EtcdMember:
         }
         members = await self._cluster.list_members()
         other_urls = {m.peer_url for m in members if not m.is_learner} - {self._peer_url}
-        if 2 * len(other_urls & admitted_urls) <= len(other_urls):
+        if not is_majority(len(other_urls & admitted_urls), len(other_urls)):
             raise UnavailableError("the other etcd members have no quorum without this one")
         await self._remove_own_member(members)
 

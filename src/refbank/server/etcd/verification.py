@@ -17,6 +17,7 @@ from blake3 import blake3
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
+from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.etcd.process import EtcdProcess
 from refbank.server.rejoin.progress import StaleDiskError
@@ -74,7 +75,7 @@ async def verify_database(
     requests = [asyncio.create_task(request_digest(peer)) for peer in peers]
     try:
         counts, replies = Counter([own_digest]), asyncio.as_completed(requests)
-        while 2 * max(counts.values()) <= voter_count:
+        while not is_majority(max(counts.values()), voter_count):
             if (reply := next(replies, None)) is None:
                 raise UnavailableError(
                     f"no majority of {voter_count} etcd members has the same database"
@@ -84,5 +85,5 @@ async def verify_database(
     finally:
         for request in requests:
             request.cancel()
-    if 2 * counts[own_digest] <= voter_count:
+    if not is_majority(counts[own_digest], voter_count):
         raise StaleDiskError("etcd's database differs from that of a majority of the members")

@@ -10,17 +10,12 @@ import contextlib
 import os
 from pathlib import Path
 
-import msgspec
 from blake3 import blake3
+
+from refbank.server.rejoin.state import WalChecksum
 
 _FRAME_HEADER_BYTES = 8
 _FILE_HEADER_BYTES = 128  # covers the first two records: a CRC, and the member and cluster IDs
-
-
-class WalChecksum(msgspec.Struct, frozen=True, kw_only=True):
-    file_name: str
-    byte_count: int
-    digest: str
 
 
 def list_wal_files(etcd_directory: Path) -> list[Path]:

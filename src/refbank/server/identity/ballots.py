@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 from refbank.protocol.identity import ClusterIdentity
+from refbank.quorum import is_majority
 
 Ballot = tuple[int, str]  # (round, the proposer's node ID)
 
@@ -33,7 +34,7 @@ def apply_proposal(state: AcceptorState, proposal: Proposal) -> AcceptorState:
 
 
 def has_majority(ballot: Ballot, replies: Sequence[AcceptorState], voter_count: int) -> bool:
-    return 2 * sum(reply.promised == ballot for reply in replies) > voter_count
+    return is_majority(sum(reply.promised == ballot for reply in replies), voter_count)
 
 
 def select_identity(

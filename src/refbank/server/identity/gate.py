@@ -18,6 +18,7 @@ from aiohttp import web
 from refbank.errors import AuthenticationError, ConflictError, RefbankError, UnavailableError
 from refbank.protocol.identity import ClusterIdentity, compute_authority_digest
 from refbank.protocol.messages import Member
+from refbank.quorum import is_majority
 from refbank.server.api.authorization import check_audience, list_own_urls
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.requests import create_json_response, read_message
@@ -27,7 +28,7 @@ from refbank.server.concurrency import log_failure
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.identity import ballots
 from refbank.server.identity.ballots import AcceptorState, Proposal
-from refbank.server.identity.join_decision import IdentityReport, decide_standing
+from refbank.server.identity.join_decision import IdentityReport, decide_join
 from refbank.server.identity.label import (
     FOREIGN_DISK_ADVICE,
     Label,
@@ -39,10 +40,14 @@ from refbank.server.identity.label import (
     read_label,
     write_label,
 )
-from refbank.server.identity.poller import IDENTITY_PATH, SURVEY_TIMEOUT_SECONDS, IdentityPoller
+from refbank.server.identity.poller import (
+    IDENTITY_PATH,
+    LATE_PEER_WAIT_SECONDS,
+    POLL_TIMEOUT_SECONDS,
+    IdentityPoller,
+)
 from refbank.server.identity.store import OWNER_KEYS, check_store_records, name_store
 from refbank.server.identity.upgrade_check import find_history_conflict
-from refbank.server.rejoin.exchange import LATE_PEER_WAIT_SECONDS
 from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 
@@ -78,7 +83,7 @@ class Gate:
         self._has_own_bundle = self._label.deployment_id == config.deployment_id
         self._was_refused = was_refused
         self._catalog = catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
-        self._survey = IdentityPoller(config, catalog)
+        self._poller = IdentityPoller(config, catalog)
         self._members = catalog.list_members() if self._has_own_bundle else list(config.members)
         self._voters = [member for member in self._members if member.is_voter]
         has_marker = (config.data_directory / BOOTSTRAP_MARKER_NAME).exists()
@@ -146,13 +151,13 @@ class Gate:
     async def _send_proposal(self, proposal: Proposal) -> list[AcceptorState]:
         async def send_to_voter(voter: Member) -> AcceptorState | None:
             try:
-                return await self._survey.transport.request_json(
+                return await self._poller.transport.request_json(
                     voter.url,
                     "POST",
                     BALLOT_PATH,
                     AcceptorState,
                     message=proposal,
-                    timeout_seconds=SURVEY_TIMEOUT_SECONDS,
+                    timeout_seconds=POLL_TIMEOUT_SECONDS,
                 )
             except RefbankError:
                 return None
@@ -183,7 +188,7 @@ class Gate:
         """A voter that has not answered yet may hold an existing cluster."""
         if not (self._may_bootstrap and self._config.member.is_voter):
             return False
-        if 2 * answer_count <= len(self._voters):
+        if not is_majority(answer_count, len(self._voters)):
             self._majority_answered_at = None
             return False
         self._majority_answered_at = self._majority_answered_at or time.monotonic()
@@ -235,7 +240,7 @@ class Gate:
             return
         voters = {m.node_id: m for m in (*self._voters, *config.members) if m.is_voter}
         urls = [m.url for key, m in voters.items() if key in reports and key != config.node_id]
-        if (conflict := await find_history_conflict(catalog, self._survey.transport, urls)) is None:
+        if (conflict := await find_history_conflict(catalog, self._poller.transport, urls)) is None:
             return
         if not is_cache_only(config):
             raise ConflictError(
@@ -247,11 +252,11 @@ class Gate:
 
     async def _try_join_cluster(self) -> bool:
         config, own = self._config, self._label.identity
-        reports = await self._survey.collect_reports(self._members, self._create_report())
+        reports = await self._poller.collect_reports(self._members, self._create_report())
         if own is None:
             owner = decode_identity(await _read_sqlite_owner(config))
             reports = {key: r for key, r in reports.items() if self._may_follow(r, owner)}
-        standing = decide_standing(
+        decision = decide_join(
             config.node_id,
             reports,
             {voter.node_id for voter in self._voters},
@@ -259,16 +264,16 @@ class Gate:
             needs_confirmation=self._was_refused or not self._has_own_bundle,
             is_identity_known=self._has_own_bundle or not (own and own.is_upgraded),
         )
-        if standing.action == "serve":
+        if decision.action == "serve":
             await self._check_unlabeled_disk(reports)
             return True
-        if standing.action == "join" and standing.identity is not None:
+        if decision.action == "join" and decision.identity is not None:
             is_provisional = own is None or self._label.is_provisional
-            await self._join_cluster(standing.identity, is_provisional=is_provisional)
+            await self._join_cluster(decision.identity, is_provisional=is_provisional)
             return True
-        if own is not None and standing.identity is not None:
+        if own is not None and decision.identity is not None:
             self._was_refused = True
-            self._set_reason(self._describe_refusal(own, standing.identity), logger.error)
+            self._set_reason(self._describe_refusal(own, decision.identity), logger.error)
         elif own is not None and not self._was_refused:
             self._set_reason(
                 f"waits for its peers: data_directory={config.data_directory} was written under "
@@ -304,7 +309,7 @@ class Gate:
                     await self._join_cluster(identity, is_provisional=True)
             await self._repeat_until_passed()
         finally:
-            await self._survey.transport.close()
+            await self._poller.transport.close()
         assert self._label.identity is not None
         records = await _read_sqlite_owner(config)
         check_store_records(records, self._label.identity, name_store(config))

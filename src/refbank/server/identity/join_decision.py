@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
+from refbank.quorum import is_majority
 
 
 class IdentityReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,7 +44,7 @@ def find_prevailing_cluster(
         confirmed_node_ids = {
             node_id for _, node_id in entries if not reports[node_id].is_provisional
         }
-        has_majority = 2 * len(confirmed_node_ids.intersection(voter_ids)) > len(voter_ids)
+        has_majority = is_majority(len(confirmed_node_ids.intersection(voter_ids)), len(voter_ids))
         has_quorum = any(reports[node_id].has_quorum for _, node_id in entries)
         return (
             has_quorum or has_majority,
@@ -60,7 +61,7 @@ def find_prevailing_cluster(
     return max(identities, key=lambda identity: identity.restored_at_ms), is_confirmed
 
 
-def decide_standing(
+def decide_join(
     node_id: str,
     reports: Mapping[str, IdentityReport],
     voter_ids: Collection[str],

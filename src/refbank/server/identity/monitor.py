@@ -13,7 +13,7 @@ from refbank.protocol.identity import ClusterIdentity, encode_identity, format_c
 from refbank.protocol.messages import Problem
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
-from refbank.server.identity.join_decision import IdentityReport, decide_standing
+from refbank.server.identity.join_decision import IdentityReport, decide_join
 from refbank.server.identity.label import (
     Label,
     is_cache_only,
@@ -24,8 +24,8 @@ from refbank.server.identity.label import (
 )
 from refbank.server.identity.poller import IdentityPoller
 
-_SURVEY_INTERVAL_SECONDS = 0.5
-# While a voter of its cluster is live, a scoring node relies mostly on that voter's surveys.
+_POLL_INTERVAL_SECONDS = 0.5
+# While a voter of its cluster is live, a scoring node relies mostly on that voter's polls.
 _RELAXED_INTERVAL_SECONDS = 10.0
 _PROBLEM_LIFETIME_SECONDS = 10.0
 
@@ -102,35 +102,35 @@ class IdentityMonitor:
         if is_unlabeled and has_quorum and own.is_voter and self._peers.list_admitted([own]):
             await self._coordinator.write_catalog({}, {})  # Any write labels the store.
 
-    def _is_survey_due(self, elapsed_seconds: float) -> bool:
+    def _is_poll_due(self, elapsed_seconds: float) -> bool:
         if self._peers.has_quorum():
             return False
         sees_voter = any(map(self._peers.get_state, self._catalog.list_voters()))
         is_relaxed = sees_voter and not self._peers.member.is_voter
         return not is_relaxed or elapsed_seconds > _RELAXED_INTERVAL_SECONDS
 
-    async def wait_until_outvoted(self) -> None:
+    async def wait_until_superseded(self) -> None:
         """Return once another cluster prevails. While its own has a quorum, none can."""
-        survey, surveyed_at = IdentityPoller(self._config, self._catalog), -math.inf
+        poller, polled_at = IdentityPoller(self._config, self._catalog), -math.inf
         try:
             while not self.is_superseded:
-                await asyncio.sleep(_SURVEY_INTERVAL_SECONDS)
-                if not self._is_survey_due(time.monotonic() - surveyed_at):
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                if not self._is_poll_due(time.monotonic() - polled_at):
                     continue
-                surveyed_at = time.monotonic()
-                reports = await survey.collect_reports(
+                polled_at = time.monotonic()
+                reports = await poller.collect_reports(
                     self._catalog.list_members(), self.create_report()
                 )
-                standing = decide_standing(
+                decision = decide_join(
                     self._config.node_id,
                     {**reports, self._config.node_id: self.create_report()},
                     {voter.node_id for voter in self._catalog.list_voters()},
                     is_cache_only=self._is_cache_only,
                 )
-                if standing.identity is not None:
+                if decision.identity is not None:
                     self.is_superseded = True
                     logger.warning(
-                        "the peers run cluster_id=%s; restarting", standing.identity.cluster_id
+                        "the peers run cluster_id=%s; restarting", decision.identity.cluster_id
                     )
         finally:
-            await survey.transport.close()
+            await poller.transport.close()

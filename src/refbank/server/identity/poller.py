@@ -1,4 +1,4 @@
-"""Requests between nodes: those within one cluster, and the survey that crosses clusters."""
+"""Requests between nodes: those within one cluster, and the poll that crosses clusters."""
 
 from __future__ import annotations
 
@@ -22,8 +22,10 @@ from refbank.server.identity.join_decision import IdentityReport
 from refbank.server.identity.label import derive_upgraded_identity, load_identity
 
 IDENTITY_PATH = "/internal/identity"
-SURVEY_TIMEOUT_SECONDS = 2.0
-_SITE_SAMPLE_SIZE = 8  # of each survey, so that a large site's traffic grows linearly
+POLL_TIMEOUT_SECONDS = 2.0
+# After a cluster-wide outage, the only peers that can prove a disk stale may start last.
+LATE_PEER_WAIT_SECONDS = 4.0
+_SITE_SAMPLE_SIZE = 8  # of each poll, so that a large site's traffic grows linearly
 
 
 class _OwnClusterGuard:
@@ -71,7 +73,7 @@ class IdentityPoller:
                 IDENTITY_PATH,
                 IdentityReport,
                 headers=headers,
-                timeout_seconds=SURVEY_TIMEOUT_SECONDS,
+                timeout_seconds=POLL_TIMEOUT_SECONDS,
             )
         except NotFoundError:  # a node of release 0.2.0 that has accepted this node's token
             return IdentityReport(identity=derive_upgraded_identity(self._config))

@@ -13,6 +13,7 @@ from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Problem
+from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.prepared_compaction import CompactionRequest
@@ -91,7 +92,7 @@ class Compactor:
         archive = await self._archives.open_archive(name)
         group = archive.list_group()
         writable = rank_members(self._peers.list_writable(group), name)
-        if 2 * len(writable) <= len(group) or writable[0] != self._peers.member:
+        if not is_majority(len(writable), len(group)) or writable[0] != self._peers.member:
             return
         manifest = await archive.read_manifest(head.digest)
         if not needs_compaction(manifest):
@@ -164,7 +165,7 @@ class Compactor:
                 "compaction",
                 others,
                 lambda member: self._peers.call_peer(member, "PUT", path, message=requests[member]),
-                lambda stored: 2 * len({own, *stored}.intersection(group)) > len(group),
+                lambda stored: is_majority(len({own, *stored}.intersection(group)), len(group)),
                 others,
             )
         await archive.compaction.store_compaction(requests[own])

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head
 from refbank.storage.metadata import Record, TransactionResult
@@ -67,7 +68,7 @@ def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: floa
 
 def should_take_lease(view: LeaseView, now: float) -> bool:
     """The preferred node starts first, since its worker has the bank cached."""
-    has_majority = 2 * len(view.candidate_ids) > view.group_size
+    has_majority = is_majority(len(view.candidate_ids), view.group_size)
     if view.node_id not in view.candidate_ids or not has_majority:
         return False
     if not view.has_free_worker or now < view.retry_at:

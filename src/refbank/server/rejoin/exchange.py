@@ -14,7 +14,9 @@ from aiohttp import web
 from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
+from refbank.quorum import compute_majority
 from refbank.server.concurrency import Signal, SingleFlight
+from refbank.server.identity.poller import LATE_PEER_WAIT_SECONDS
 from refbank.server.rejoin.progress import Progress, find_staleness, merge_records
 from refbank.server.rejoin.state import StateFile
 from refbank.server.rejoin.stores import GetMembers
@@ -22,8 +24,6 @@ from refbank.server.rejoin.stores import GetMembers
 EXCHANGE_PATH = "/internal/admission/progress"
 _EXCHANGE_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.2
-# After a cluster-wide outage, the only peers that can prove a disk stale may start last.
-LATE_PEER_WAIT_SECONDS = 4.0
 
 
 class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
@@ -131,7 +131,7 @@ class ProgressExchange:
                 for node_id, reply in replies.items()
                 if node_id in observer_ids and reply.durable_boot_ids.get(own.node_id) == boot_id
             ]
-            majority = (len(observer_ids) + 1) // 2 + 1
+            majority = compute_majority(len(observer_ids) + 1)
             if len(confirmations) + 1 >= majority and self.staleness is None:
                 majority_reached_at = majority_reached_at or time.monotonic()
                 if (

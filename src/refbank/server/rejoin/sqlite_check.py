@@ -83,9 +83,14 @@ class SqliteCheck:
         directory = max(positions, key=positions.__getitem__)
         try:
             result = await self._store.transact(reads=[keys.EPOCH])
-            position, seen = (decode_epoch(result.records), result.revision), positions[directory]
-            if position < seen:
-                evidence = f"has (epoch, revision)={position}, but {directory} has seen {seen}"
+            position, known_position = (
+                (decode_epoch(result.records), result.revision),
+                positions[directory],
+            )
+            if position < known_position:
+                evidence = (
+                    f"has (epoch, revision)={position}, but {directory} has seen {known_position}"
+                )
                 raise create_outdated_error(self._path, evidence)
         except OutdatedFileError as error:
             self._set_error(error)

@@ -9,7 +9,6 @@ from typing import Any, Literal
 import msgspec
 
 from refbank.formats import decode_record
-from refbank.server.etcd.wal import WalChecksum
 from refbank.server.rejoin.progress import Progress
 from refbank.system.files import read_checked_file, write_checked_file
 
@@ -22,6 +21,12 @@ class EtcdOrigin(msgspec.Struct, frozen=True, kw_only=True):
 
     cluster_state: Literal["new", "existing"]
     peer_urls: dict[str, str]  # by member name
+
+
+class WalChecksum(msgspec.Struct, frozen=True, kw_only=True):
+    file_name: str
+    byte_count: int
+    digest: str
 
 
 class State(msgspec.Struct, frozen=True, kw_only=True):

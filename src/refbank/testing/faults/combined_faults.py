@@ -6,6 +6,7 @@ import contextlib
 import logging
 from collections.abc import Collection, Iterator
 
+from refbank.quorum import compute_max_minority
 from refbank.testing.faults import disk_faults
 from refbank.testing.faults.network_faults import REQUEST_CONDITION, list_hosts, open_network
 from refbank.testing.faults.testbed import FaultTestbed
@@ -83,7 +84,7 @@ def _inject_on_nodes(
 
 
 def combine_minority_faults(testbed: FaultTestbed) -> None:
-    indices = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
+    indices = testbed.choose_nodes(compute_max_minority(len(testbed.voters)))
     with _inject_on_nodes(testbed, indices, indices):
         testbed.expect_publishing()
 

@@ -17,6 +17,7 @@ import msgspec
 from blake3 import blake3
 
 from refbank.protocol.ledger import LedgerChunk
+from refbank.quorum import compute_majority, compute_max_minority
 from refbank.server.cluster import keys
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES
@@ -68,7 +69,7 @@ def empty_disks(testbed: FaultTestbed) -> None:
 
 def empty_disk_during_outage(testbed: FaultTestbed) -> None:
     """A node rejoins while another is down, and then counts toward a bare majority."""
-    absent, emptied, *others = testbed.choose_nodes(len(testbed.voters) // 2 + 1)
+    absent, emptied, *others = testbed.choose_nodes(compute_majority(len(testbed.voters)))
     testbed.kill_nodes([absent])
     restart_with_empty_disks(testbed, [emptied])
     testbed.expect_recovery([index for index in testbed.nodes if index != absent])
@@ -106,7 +107,7 @@ def form_stale_majority(testbed: FaultTestbed) -> None:
     With an empty disk it returns before any node that has the writes. With an old disk, one of
     those is up, because otherwise no protocol could detect the loss.
     """
-    lagging = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
+    lagging = testbed.choose_nodes(compute_max_minority(len(testbed.voters)))
     target, observer, *others = testbed.list_other_nodes(lagging)
     backup_directory = _back_up_disk(testbed, target) if testbed.rng.random() < 0.5 else None
     logger.info("target %d has backup %s; observer %d", target, backup_directory, observer)

@@ -7,6 +7,7 @@ import functools
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from refbank.quorum import compute_max_minority
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import keep_disks_full, restart_with_empty_disks
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
@@ -105,7 +106,9 @@ def _expect_replacement(testbed: FaultTestbed, failed: int, spare: int) -> None:
         testbed.network.heal_partitions()
     testbed.start_nodes([failed])
     testbed.expect_publishing()
-    absent = testbed.rng.sample(testbed.list_other_nodes([spare]), (len(testbed.voters) - 1) // 2)
+    absent = testbed.rng.sample(
+        testbed.list_other_nodes([spare]), compute_max_minority(len(testbed.voters))
+    )
     testbed.kill_nodes(absent)  # The majority now needs the former spare.
     testbed.expect_publishing()
     testbed.start_nodes(absent)

@@ -8,6 +8,7 @@ import signal
 import time
 from collections.abc import Iterable, Iterator
 
+from refbank.quorum import compute_max_minority
 from refbank.server.cluster.peers import rank_members
 from refbank.testing.faults import targets
 from refbank.testing.faults.part_types import PART_TYPES
@@ -49,7 +50,7 @@ def _split_cluster(testbed: FaultTestbed, minority: list[int]) -> None:
 
 
 def partition_minority(testbed: FaultTestbed) -> None:
-    _split_cluster(testbed, testbed.choose_nodes((len(testbed.voters) - 1) // 2))
+    _split_cluster(testbed, testbed.choose_nodes(compute_max_minority(len(testbed.voters))))
 
 
 def partition_etcd_leader(testbed: FaultTestbed) -> None:
@@ -103,7 +104,7 @@ def block_merger_connections(testbed: FaultTestbed) -> None:
     """The preferred mergers can take the lease, but no other node can fetch their drafts."""
     members = {testbed.cluster.members[index]: index for index in testbed.voters}
     ranking = rank_members(members, testbed.rng.choice(PART_TYPES).name)
-    mergers = [members[member] for member in ranking[: (len(ranking) - 1) // 2]]
+    mergers = [members[member] for member in ranking[: compute_max_minority(len(ranking))]]
     others = testbed.list_other_nodes(mergers)
     with open_network(testbed) as network:
         network.drop_packets(list_hosts(others), list_hosts(mergers), REQUEST_CONDITION)
@@ -150,7 +151,7 @@ def drop_random_packets(testbed: FaultTestbed) -> None:
 def reboot_silently(testbed: FaultTestbed) -> None:
     """A node that a bare majority needs reboots at once, while the merger awaits its reply."""
     assert testbed.network is not None
-    absent = testbed.choose_nodes((len(testbed.voters) - 1) // 2)
+    absent = testbed.choose_nodes(compute_max_minority(len(testbed.voters)))
     testbed.kill_nodes(absent)
     testbed.expect_publishing()
     merger = targets.stop_active_merger(testbed, ["publish-after-merge"])

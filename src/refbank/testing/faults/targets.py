@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import msgspec
 import psutil
 
+from refbank.quorum import compute_max_minority
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.testing.faults import audit
@@ -95,4 +96,4 @@ def find_replicas(testbed: FaultTestbed) -> list[int]:
     holder_ids = {node.member.node_id for node in nodes if 0 in node.loaded_shards.get(name, ())}
     holders = [index for index in testbed.voters if f"node-{index}" in holder_ids]
     logger.info("nodes %s hold shard 0 of part_type=%s", holders, name)
-    return testbed.rng.sample(holders, min(len(holders), (len(testbed.voters) - 1) // 2))
+    return testbed.rng.sample(holders, min(len(holders), compute_max_minority(len(testbed.voters))))

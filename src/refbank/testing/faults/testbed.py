@@ -23,6 +23,7 @@ from refbank.deployment.topology import MetadataKind, NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.quorum import compute_majority, compute_max_minority
 from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
@@ -217,11 +218,11 @@ class FaultTestbed:
         return indices
 
     def choose_minority(self) -> list[int]:
-        max_count = (len(self.voters) - 1) // 2
+        max_count = compute_max_minority(len(self.voters))
         return self.choose_nodes(self.rng.choice([1, max_count, max_count]))
 
     def choose_majority(self) -> list[int]:
-        return self.choose_nodes(len(self.voters) // 2 + 1)
+        return self.choose_nodes(compute_majority(len(self.voters)))
 
     def list_other_nodes(self, indices: Sequence[int]) -> list[int]:
         return [index for index in self.voters if index not in indices]

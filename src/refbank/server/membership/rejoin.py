@@ -32,8 +32,8 @@ from refbank.server.etcd.member import EtcdMember
 from refbank.server.etcd.node_certificates import KEY_DIGESTS_PATH, NodeCertificates
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.verification import DIGEST_PATH
+from refbank.server.membership.changes import REPAIR_PATH, Membership
 from refbank.server.rejoin.exchange import EXCHANGE_PATH, ProgressExchange
-from refbank.server.rejoin.membership import REPAIR_PATH, Membership
 from refbank.server.rejoin.progress import Progress, StaleDiskError
 from refbank.server.rejoin.sqlite_check import SqliteCheck
 from refbank.server.rejoin.state import StateFile

@@ -13,6 +13,7 @@ from refbank.protocol.layout_rules import check_member_names, check_removal
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
+from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.config import format_etcd_urls
 from refbank.server.etcd.cluster import EtcdCluster
@@ -50,7 +51,7 @@ def _list_quorum_sets(members: Sequence[Member], changed: Member) -> dict[str, s
 
 
 def _has_majority(node_ids: set[str], present_ids: set[str]) -> bool:
-    return 2 * len(node_ids & present_ids) > len(node_ids)
+    return is_majority(len(node_ids & present_ids), len(node_ids))
 
 
 def _assign_roles(spare: Member, failed: Member) -> Member:
@@ -88,15 +89,15 @@ class Membership:
     ) -> None:
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
-            seen = await self._metadata.transact(reads=[*checked_keys, keys.PART_TYPES])
-            members = self.decode_members(seen)
-            if (changed := await change(members, seen)) == members:
+            snapshot = await self._metadata.transact(reads=[*checked_keys, keys.PART_TYPES])
+            members = self.decode_members(snapshot)
+            if (changed := await change(members, snapshot)) == members:
                 return
             puts = {keys.MEMBERS: msgspec.json.encode(changed), keys.CATALOG_CHANGED: b"1"}
             removed = [m for m in members if m.group is not None and m not in changed]
             puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
             result = await self._metadata.transact(
-                conditions={key: seen.get_revision(key) for key in checked_keys}, puts=puts
+                conditions={key: snapshot.get_revision(key) for key in checked_keys}, puts=puts
             )
             if result.succeeded:
                 return
@@ -160,7 +161,7 @@ class Membership:
             repaired_count = 0
             for request in asyncio.as_completed(requests):
                 repaired_count += await request
-                if 2 * repaired_count > len(group):
+                if is_majority(repaired_count, len(group)):
                     return
         finally:
             for task in requests:
@@ -170,13 +171,18 @@ class Membership:
         )
 
     async def _prepare_removal(
-        self, members: list[Member], removed: Member, seen: TransactionResult, *, is_replaced: bool
+        self,
+        members: list[Member],
+        removed: Member,
+        snapshot: TransactionResult,
+        *,
+        is_replaced: bool,
     ) -> None:
         """Return once the others have a majority and all blobs without storage node `removed`."""
         node_id, remaining = removed.node_id, [member for member in members if member != removed]
         is_group_used = any(
             msgspec.json.decode(record.value, type=PartType).group == removed.group
-            for key, record in seen.records.items()
+            for key, record in snapshot.records.items()
             if key.startswith(keys.PART_TYPES)
         )
         admitted_ids = await self._find_admitted_ids(members, removed)
@@ -201,10 +207,10 @@ class Membership:
     async def remove_member(self, node_id: str, *, is_replaced: bool = False) -> None:
         """`is_replaced` means that the caller adds a node with the same roles next."""
 
-        async def delete_member(members: list[Member], seen: TransactionResult) -> list[Member]:
+        async def delete_member(members: list[Member], snapshot: TransactionResult) -> list[Member]:
             removed = next((member for member in members if member.node_id == node_id), None)
             if removed is not None and removed.group is not None:
-                await self._prepare_removal(members, removed, seen, is_replaced=is_replaced)
+                await self._prepare_removal(members, removed, snapshot, is_replaced=is_replaced)
             return [member for member in members if member != removed]
 
         await self._change_members(delete_member)
@@ -213,12 +219,12 @@ class Membership:
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
         """Remove a storage node and give its roles to a spare, in one transaction."""
 
-        async def swap_members(members: list[Member], seen: TransactionResult) -> list[Member]:
+        async def swap_members(members: list[Member], snapshot: TransactionResult) -> list[Member]:
             by_id = {member.node_id: member for member in members}
             failed, spare = by_id.pop(failed_id, None), by_id.get(spare_id)
             if failed is None or failed.group is None or spare is None or not spare.is_spare:
                 return members  # An earlier request has succeeded.
-            await self._prepare_removal(members, failed, seen, is_replaced=True)
+            await self._prepare_removal(members, failed, snapshot, is_replaced=True)
             if await self._exchange.exchange_with_peer(failed) is not None:
                 raise UnavailableError(f"node {failed_id} answers, so it is not replaced")
             by_id[spare_id] = _assign_roles(spare, failed)

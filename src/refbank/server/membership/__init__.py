@@ -1,0 +1,1 @@
+"""Admits a storage node to the cluster, and changes the members. See docs/recovery.md."""

@@ -14,8 +14,10 @@ from refbank.station.service.config import DEFAULT_PORT
 
 OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/station/service/openapi.json"
 ENCODING = "a .npy array, or raw floats with the parameter shape"
+EXPORT = Content("A calibration export.", "application/zip")
 BODIES = {
     "patches": (MAX_BODY_BYTES, Content(f"One part, (N, C) or (H, W, C): {ENCODING}.")),
+    "export": (MAX_SPOOLED_BYTES, EXPORT),
     "parts": (
         MAX_SPOOLED_BYTES,
         (
@@ -40,6 +42,8 @@ def create_operation(builder: DocumentBuilder, operation: Operation) -> dict[str
     response = types["return"]
     if response is web.Response:
         response = Content("Prometheus text.", "text/plain")
+    elif response is web.StreamResponse:
+        response = EXPORT
     parameters = builder.create_parameters("", types["query"])
     for parameter in parameters:
         if f"{{{parameter['name']}}}" in operation.path:

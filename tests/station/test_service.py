@@ -162,6 +162,23 @@ def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_np
     assert "partid" in call("/v1/inspect", encode_npy(part), partid="1", status=400)["message"]
 
 
+def test_calibration_moves_to_a_replacement_pc(calibrated_service, line):
+    service, path = calibrated_service, line.directory / "saved.zip"
+    calibration = service.call("/v1/state")["calibration"]
+    content = service.call("/v1/calibration", method="get")
+    assert service.call("/v1/calibration", content, method="put") == calibration
+    service.call("/v1/calibration", content[:-30], method="put", status=400)
+
+    def run_command(*arguments):
+        command = [sys.executable, "-m", "refbank", "station", *arguments, path, "--json"]
+        return json.loads(subprocess.check_output(command, cwd=line.directory))
+
+    assert run_command("export-calibration") == calibration  # while the service runs
+    text = service.config_path.read_text().replace('"state"', '"replacement"')
+    service.config_path.write_text(text)
+    assert run_command("import-calibration") == calibration
+
+
 def test_refused_requests_change_nothing(service, line, encode_npy):
     body = encode_npy(line.sample_patches(20))
     with service.run_process():

@@ -6,6 +6,7 @@ import contextlib
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from refbank.cli.options import JsonOption
@@ -16,8 +17,12 @@ from refbank.server.logs import configure_logging
 from refbank.station.audit.explanation import Explanation, explain_verdict
 from refbank.station.audit.records import validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
+from refbank.station.contributions.database import DATABASE_FILE_NAME, read_stored_properties
+from refbank.station.inspection.calibration_export import export_to_file
+from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.service.config import read_service_config
-from refbank.station.service.main import run_service
+from refbank.station.service.main import open_station, run_service
+from refbank.system.files import check_suffix
 
 application = typer.Typer()
 
@@ -25,6 +30,9 @@ DEFAULT_STATION_CONFIG = Path("station.toml")
 StationConfigOption = Annotated[
     Path,
     typer.Option("--config", "-c", envvar="REFBANK_STATION_CONFIG", help="The station.toml file."),
+]
+StateDirectoryOption = Annotated[
+    Path | None, typer.Option(help="A Station's state directory, in place of --config.")
 ]
 
 
@@ -34,6 +42,47 @@ def serve_station(config: StationConfigOption = DEFAULT_STATION_CONFIG) -> None:
     service_config = read_service_config(config)
     configure_logging(service_config.station_id, "station_id")
     run_service(service_config)
+
+
+def _print_calibration(calibration: Calibration, as_json: bool) -> None:
+    if as_json:
+        print_json(calibration)
+    else:
+        print_fields(msgspec.structs.asdict(calibration))
+
+
+@application.command("export-calibration")
+def export_calibration(
+    path: Annotated[Path, typer.Argument(help="The .zip file to write.")],
+    config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    state_directory: StateDirectoryOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Save the calibration and the known defects. The station may be running, or gone."""
+    check_suffix(path, ".zip")
+    directory = state_directory or read_service_config(config).state_directory
+    properties = read_stored_properties(directory / DATABASE_FILE_NAME)
+    _print_calibration(export_to_file(directory, properties, path), as_json)
+
+
+@application.command("import-calibration")
+def import_calibration(
+    path: Annotated[Path, typer.Argument(help="A file from export-calibration.")],
+    allow_other_station: Annotated[
+        bool, typer.Option("--allow-other-station", help="The same camera had another station ID.")
+    ] = False,
+    config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Continue a replaced PC's calibration. Stop the service first, or use PUT /v1/calibration."""
+    service_config = read_service_config(config)
+    with (
+        Client.from_config(service_config.client_config) as client,
+        open_station(client, service_config) as station,
+    ):
+        station.wait_until_ready()
+        calibration = station.import_calibration(path, allow_other_station=allow_other_station)
+    _print_calibration(calibration, as_json)
 
 
 def _print_explanation(explanation: Explanation) -> None:
@@ -67,9 +116,7 @@ def _print_explanation(explanation: Explanation) -> None:
 def explain_part(
     part_id: Annotated[str, typer.Argument(help="The part_id that the inspection was given.")],
     config: StationConfigOption = DEFAULT_STATION_CONFIG,
-    state_directory: Annotated[
-        Path | None, typer.Option(help="A Station's state directory, in place of --config.")
-    ] = None,
+    state_directory: StateDirectoryOption = None,
     client_config: Annotated[
         Path | None,
         typer.Option(envvar="REFBANK_CONFIG", help="With --state-directory: to trace the row."),

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.errors import ConflictError
-from refbank.station.contributions.database import Database
+from refbank.station.contributions.database import DATABASE_FILE_NAME, Database
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME
 from refbank.system.files import AtomicFile, lock_directory
 
@@ -34,7 +34,7 @@ def open_state_directory(
     with (
         lock_directory(directory, "Station"),
         contextlib.closing(
-            Database(directory / "station.sqlite", part_type, station_id)
+            Database(directory / DATABASE_FILE_NAME, part_type, station_id)
         ) as database,
     ):
         properties = database.read_properties()

@@ -12,7 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Self
+from typing import IO, Self
 
 from numpy.typing import ArrayLike
 
@@ -46,6 +46,7 @@ from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.head_tracker import HeadTracker
+from refbank.station.inspection import calibration_export
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
@@ -163,7 +164,7 @@ class Station:
         self._min_patch_count = min_patch_count
         self._process_id = os.getpid()
         self._outcomes = OutcomeWindow()
-        directory = Path(state_directory).absolute()
+        self._directory = directory = Path(state_directory).absolute()
         with contextlib.ExitStack() as stack:
             self._database = stack.enter_context(
                 open_state_directory(directory, part_type, station_id, extractor_id)
@@ -404,10 +405,7 @@ class Station:
         Parts that score far above the others, or are unlike them, are set aside and listed in
         `outlier_indices`. Pass `exclude_outliers=False` once a person has found them normal.
         """
-        self._check_open()
-        dimension = self._get_dimension(timeout_seconds)
-        floor = self._bank.client.get_floor(self.part_type)
-        self._paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
+        dimension = self._prepare_calibration(timeout_seconds)
         return self._calibrator.calibrate_threshold(
             normal_parts,
             dimension,
@@ -416,6 +414,49 @@ class Station:
             exclude_outliers,
             timeout_seconds,
         )
+
+    def _prepare_calibration(self, timeout_seconds: float) -> int:
+        """Return the dimension."""
+        self._check_open()
+        dimension = self._get_dimension(timeout_seconds)
+        floor = self._bank.client.get_floor(self.part_type)
+        self._paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
+        return dimension
+
+    def export_calibration(self, path: Path | str) -> Calibration:
+        """Write the calibration parts, the threshold's cap and the known defects to one file."""
+        self._check_open()
+        properties = self._database.read_properties()
+        return calibration_export.export_to_file(self._directory, properties, Path(path))
+
+    def import_calibration(
+        self,
+        file: Path | str | IO[bytes],
+        *,
+        allow_other_station: bool = False,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> Calibration:
+        """Continue the calibration of a replaced PC on the current version, and add its defects.
+
+        It must be of this part type and extractor, and unless `allow_other_station`, of this ID.
+        """
+        dimension = self._prepare_calibration(timeout_seconds)
+        with calibration_export.open_export(
+            Path(file) if isinstance(file, str) else file
+        ) as export:
+            properties, imported = self._database.read_properties(), export.header.calibration
+            calibration_export.check_origin(export.header, properties, allow_other_station)
+            for defect in export.read_defects():  # first, so that no part passes without them
+                self._known_defects.import_defect(*defect)
+            return self._calibrator.calibrate_threshold(
+                export.read_parts(),
+                dimension,
+                self._min_patch_count,
+                imported.false_reject_rate,
+                imported.exclude_outliers,
+                timeout_seconds,
+                imported,
+            )
 
     def inspect_part(
         self,

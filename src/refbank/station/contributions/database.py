@@ -6,7 +6,7 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,8 @@ from refbank.protocol.identity import ClusterIdentity
 from refbank.vectors import Vectors, compute_vectors_digest
 
 STATION_FORMAT_VERSION = 3
+DATABASE_FILE_NAME = "station.sqlite"
+_BUSY_TIMEOUT_SECONDS = 60.0
 
 # The vectors are in a table of their own, so that an update never rewrites them.
 _FIRST_SCHEMA = """
@@ -85,6 +87,17 @@ class Properties(msgspec.Struct, kw_only=True):
     extractor_id: str | None = None  # of the stored patches and held-out parts
     part_type_id: str | None = None  # None: the name, as in state of release 0.3.0
     is_part_type_unbound: bool = False  # no cluster has named the ID yet
+
+
+def read_stored_properties(path: Path) -> Properties:
+    """Read the properties of a database that a Station in another process may be using."""
+    try:
+        uri = f"{path.absolute().as_uri()}?mode=rw"  # A crash leaves a journal to roll back.
+        with closing(sqlite3.connect(uri, _BUSY_TIMEOUT_SECONDS, uri=True)) as connection:
+            encoded = connection.execute("SELECT encoded FROM properties").fetchone()[0]
+    except sqlite3.Error as error:
+        raise InvalidInputError(f"cannot read the station's database {path}: {error}") from error
+    return msgspec.json.decode(encoded, type=Properties)
 
 
 class Database:

@@ -77,6 +77,20 @@ class Threshold:
         return min(bound, self.max_value)
 
 
+def read_stored_calibration(
+    directory: Path,
+) -> tuple[Calibration, PartsFile, list[list[int]]] | None:
+    """Return the calibration, its parts and its sample's indices, if their files are intact."""
+    path = directory / CALIBRATION_FILE_NAME
+    if (stored := read_state_file(path, tuple[Calibration, PartsFile, list[list[int]]])) is None:
+        return None
+    path = directory / stored[1].name
+    if path.exists() and blake3().update_mmap(path).hexdigest() == stored[1].digest:
+        return stored
+    logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
+    return None
+
+
 class Calibrator:
     """Holds the durable calibration, and recalibrates on a thread of its own. Thread-safe."""
 
@@ -95,21 +109,12 @@ class Calibrator:
         self._has_calibrated = threading.Event()  # since the station was opened
         self.parts: HeldOutParts | None = None
         self.threshold: Threshold | None = None
-        if stored := read_state_file(self._path, tuple[Calibration, PartsFile, list[list[int]]]):
+        if stored := read_stored_calibration(directory):
             calibration, file, sample_indices = stored
             calibration = cap_calibration(calibration, None, max_increase)
-            path = directory / file.name
-            if path.exists() and blake3().update_mmap(path).hexdigest() == file.digest:
-                self.parts = HeldOutParts(
-                    directory,
-                    file,
-                    calibration.false_reject_rate,
-                    calibration.exclude_outliers,
-                    calibration,
-                )
-                self.threshold = self._create_threshold(self.parts, calibration, sample_indices)
-            else:
-                logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
+            rate, excludes = calibration.false_reject_rate, calibration.exclude_outliers
+            self.parts = HeldOutParts(directory, file, rate, excludes, calibration)
+            self.threshold = self._create_threshold(self.parts, calibration, sample_indices)
         self._delete_unused_files()
         self._thread = threading.Thread(
             target=self._run_recalibrations, name="refbank-calibration", daemon=True
@@ -146,7 +151,8 @@ class Calibrator:
         write_state_file(self._path, (calibration, parts.file, sample_indices))
         threshold = self._create_threshold(parts, calibration, sample_indices)
         has_new_outliers = previous is None or previous.expected_reject_rate is None
-        if replaced is not None and not has_new_outliers:  # Any sample gives a lower bound.
+        if replaced is not None and parts is self.parts and not has_new_outliers:
+            # Any sample of the same parts gives a lower bound.
             threshold.bounds = {v: b for v, b in replaced.bounds.items() if v > calibration.version}
         self.parts, self.threshold = parts, threshold
         self._has_calibrated.set()
@@ -170,14 +176,20 @@ class Calibrator:
         false_reject_rate: float,
         exclude_outliers: bool,
         timeout_seconds: float,
+        imported: Calibration | None = None,
     ) -> Calibration:
-        """Replace the held-out parts. After an error, the previous calibration stands."""
+        """Replace the held-out parts. After an error, the previous calibration stands.
+
+        `imported` is an earlier calibration of the same parts, whose outliers and cap continue.
+        """
         bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
         with self._lock:
             try:
                 file = write_parts(self._directory, normal_parts, dimension, min_patch_count)
-                parts = HeldOutParts(self._directory, file, false_reject_rate, exclude_outliers)
-                calibration = self._calibrate_on(parts, bank, None)
+                parts = HeldOutParts(
+                    self._directory, file, false_reject_rate, exclude_outliers, imported
+                )
+                calibration = self._calibrate_on(parts, bank, imported)
                 if count := parts.count_parts_in_bank():
                     logger.warning(
                         "%d of normal_parts contain bank rows; if they were approved, the "

@@ -86,14 +86,8 @@ class KnownDefects:
         """`verdict` is that of `patches`, with all distances."""
         digest, distances = compute_vectors_digest(patches), verdict.distances
         with self._lock:
-            if (stored := self._defects.get(defect_id)) is not None:
-                if stored.digest == digest:
-                    return
-                raise ConflictError(
-                    f"defect_id={defect_id!r} has other patches; call remove_known_defect first"
-                )
-            if len(self._defects.keys() - {defect_id}) >= MAX_DEFECT_COUNT:
-                raise InvalidInputError(f"a station holds at most {MAX_DEFECT_COUNT} known defects")
+            if not self._is_new(defect_id, digest):
+                return
             if verdict.threshold is None or verdict.score is None or distances is None:
                 raise InvalidInputError(f"cannot judge defect_id={defect_id!r}: {verdict.reason}")
             if verdict.score <= verdict.threshold:
@@ -112,6 +106,27 @@ class KnownDefects:
             self._files.write_defect(defect_id, defect, patches)
             self._defects = self._defects | {defect_id: defect}
         self._on_change()
+
+    def import_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
+        """Register a defect of another PC, even if it passes now. Its override ends."""
+        defect = msgspec.structs.replace(defect, is_overridden=False)
+        with self._lock:
+            if self._is_new(defect_id, defect.digest):
+                self._files.write_defect(defect_id, defect, patches)
+                self._defects = self._defects | {defect_id: defect}
+        self._on_change()
+
+    def _is_new(self, defect_id: str, digest: str) -> bool:
+        """Return False if the defect is registered, and raise if it cannot be."""
+        if (stored := self._defects.get(defect_id)) is not None:
+            if stored.digest == digest:
+                return False
+            raise ConflictError(
+                f"defect_id={defect_id!r} has other patches; call remove_known_defect first"
+            )
+        if len(self._defects.keys() - {defect_id}) >= MAX_DEFECT_COUNT:
+            raise InvalidInputError(f"a station holds at most {MAX_DEFECT_COUNT} known defects")
+        return True
 
     def _check_exists(self, defect_id: str) -> None:
         if defect_id not in self._defects:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 import tempfile
@@ -26,12 +27,14 @@ from refbank.station.service.bodies import (
     ArrayQuery,
     EncodedPart,
     decode_body,
+    spool_chunks,
     spool_parts,
 )
 from refbank.station.service.metrics import ServiceMetrics
 from refbank.station.station import Station
 
 MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES
+TEMPORARY_PREFIX = "export-"  # of directories in the state directory
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,7 +44,7 @@ class Operation:
     method: str
     path: str
     handler: Callable[[Any, web.Request, Any], Awaitable[object]]
-    body: Literal["patches", "parts"] | None = None
+    body: Literal["patches", "parts", "export"] | None = None
 
 
 def _get_options(query: ArrayQuery, *omitted_names: str) -> dict[str, Any]:
@@ -106,6 +109,31 @@ class StationApi:
             calibrate = self.station.calibrate_threshold
             return await asyncio.to_thread(calibrate, parts, **_get_options(query))
 
+    async def export_calibration(
+        self, request: web.Request, query: messages.Query
+    ) -> web.StreamResponse:
+        """Download the calibration and the known defects, for a replacement PC."""
+        with tempfile.TemporaryDirectory(prefix=TEMPORARY_PREFIX, dir=self.state_directory) as name:
+            path = Path(name, "calibration.zip")
+            await asyncio.to_thread(self.station.export_calibration, path)
+            response = web.StreamResponse(headers={"Content-Type": "application/zip"})
+            response.content_length = path.stat().st_size
+            await response.prepare(request)
+            with path.open("rb") as file, contextlib.suppress(ConnectionError):
+                while chunk := await asyncio.to_thread(file.read, 2**20):
+                    await response.write(chunk)
+        return response
+
+    async def import_calibration(
+        self, request: web.Request, query: messages.ImportQuery
+    ) -> Calibration:
+        """Continue an exported calibration on the current version, and add its known defects."""
+        check_body_size(request, MAX_SPOOLED_BYTES)
+        with tempfile.TemporaryFile(dir=self.state_directory) as file:
+            await spool_chunks(request.content.iter_any(), file)
+            options = msgspec.structs.asdict(query)
+            return await asyncio.to_thread(self.station.import_calibration, file, **options)
+
     async def add_known_defect(
         self, request: web.Request, query: messages.DefectPatchesQuery
     ) -> messages.Done:
@@ -168,6 +196,8 @@ OPERATIONS = (
     Operation("POST", "/v1/approve", StationApi.add_approved_patches, "patches"),
     Operation("POST", "/v1/batches/{batch_id}/confirm", StationApi.confirm_batch),
     Operation("POST", "/v1/calibrate", StationApi.calibrate_threshold, "parts"),
+    Operation("GET", "/v1/calibration", StationApi.export_calibration),
+    Operation("PUT", "/v1/calibration", StationApi.import_calibration, "export"),
     Operation("PUT", "/v1/known-defects/{defect_id}", StationApi.add_known_defect, "patches"),
     Operation("DELETE", "/v1/known-defects/{defect_id}", StationApi.remove_known_defect),
     Operation("POST", "/v1/known-defects/{defect_id}/override", StationApi.override_known_defect),

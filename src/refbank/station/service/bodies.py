@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -77,6 +78,13 @@ async def _read_items(request: web.Request) -> AsyncIterator[tuple[str, AsyncIte
         yield f"the field {field.filename or field.name!r:.200}", _read_field(field)
 
 
+async def spool_chunks(chunks: AsyncIterator[bytes], file: IO[bytes]) -> None:
+    async for chunk in chunks:
+        if file.tell() + len(chunk) > MAX_SPOOLED_BYTES:
+            raise InvalidInputError(f"the body exceeds the limit of {MAX_SPOOLED_BYTES} bytes")
+        await asyncio.to_thread(file.write, chunk)  # A slow disk must not delay verdicts.
+
+
 async def spool_parts(request: web.Request, query: ArrayQuery, file: IO[bytes]) -> list[Any]:
     """Copy the body to `file`, and return its parts as views of that file.
 
@@ -87,10 +95,7 @@ async def spool_parts(request: web.Request, query: ArrayQuery, file: IO[bytes]) 
     try:
         async for name, chunks in _read_items(request):
             start = file.tell()
-            async for chunk in chunks:
-                if file.tell() + len(chunk) > MAX_SPOOLED_BYTES:
-                    raise InvalidInputError(f"it exceeds the limit of {MAX_SPOOLED_BYTES} bytes")
-                file.write(chunk)
+            await spool_chunks(chunks, file)
             extents.append((name, start, file.tell()))
     except ValueError as error:
         raise InvalidInputError(f"cannot read the body: {error}") from error

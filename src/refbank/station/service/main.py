@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import shutil
 import signal
 import ssl
 import sys
@@ -16,7 +17,7 @@ from aiohttp import web
 from refbank.client.sync_client import Client
 from refbank.concurrency import cancel_tasks, run_coroutine
 from refbank.errors import InvalidInputError
-from refbank.station.service.api import StationApi
+from refbank.station.service.api import TEMPORARY_PREFIX, StationApi
 from refbank.station.service.application import create_application
 from refbank.station.service.config import ServiceConfig, provide_api_token
 from refbank.station.service.sync_schedule import run_syncs
@@ -83,6 +84,8 @@ def run_service(config: ServiceConfig) -> None:
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(Client.from_config(config.client_config))
         station = stack.enter_context(open_station(client, config))
+        for path in config.state_directory.glob(f"{TEMPORARY_PREFIX}*/calibration.zip"):
+            shutil.rmtree(path.parent)  # left by a crash
         executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
         gc.freeze()
         api = StationApi(station, config.state_directory, executor)

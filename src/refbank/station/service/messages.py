@@ -58,6 +58,10 @@ class DefectPatchesQuery(ArrayQuery, frozen=True, kw_only=True):
     timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
 
 
+class ImportQuery(TimeoutQuery, frozen=True, kw_only=True):
+    allow_other_station: bool = False
+
+
 class AuditQuery(Query, frozen=True, kw_only=True):
     part_id: str | None = None
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 100

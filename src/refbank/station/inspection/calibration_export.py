@@ -1,0 +1,158 @@
+"""A calibration and the known defects as one ZIP file, which moves them to a replacement PC."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import shutil
+import tempfile
+import zipfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+import msgspec
+import numpy as np
+
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.formats import decode_record
+from refbank.protocol.limits import validate_name
+from refbank.station.contributions.database import Properties
+from refbank.station.inspection.calibration import read_stored_calibration
+from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
+from refbank.station.inspection.held_out_parts import PartsFile
+from refbank.station.inspection.threshold_rule import Calibration
+from refbank.system.files import replace_file, sync_file
+from refbank.vectors import Vectors
+
+EXPORT_FORMAT_VERSION = 1
+_HEADER_NAME, _PARTS_NAME = "calibration.json", "parts.f32"
+_MAX_HEADER_BYTES = 2**24
+
+
+class ExportHeader(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int
+    part_type_id: str
+    station_id: str
+    extractor_id: str | None
+    calibration: Calibration
+    parts: PartsFile  # describes the member "parts.f32"; its name is unused
+    defects: dict[str, KnownDefect]  # by ID; each has the member "defects/ID.f32"
+
+
+@dataclasses.dataclass(frozen=True)
+class Export:
+    """An open file whose checksums are verified."""
+
+    header: ExportHeader
+    archive: zipfile.ZipFile
+
+    def read_parts(self) -> Iterator[Vectors]:
+        dimension = self.header.parts.dimension
+        with self.archive.open(_PARTS_NAME) as source:
+            for patch_count in self.header.parts.patch_counts:
+                content = source.read(4 * patch_count * dimension)
+                yield np.frombuffer(content, "<f4").reshape(patch_count, dimension)
+
+    def read_defects(self) -> Iterator[tuple[str, KnownDefect, Vectors]]:
+        for defect_id, defect in self.header.defects.items():
+            content = self.archive.read(_format_defect_name(defect_id))
+            yield defect_id, defect, np.frombuffer(content, "<f4").reshape(-1, defect.dimension)
+
+
+def _format_defect_name(defect_id: str) -> str:
+    return f"defects/{validate_name(defect_id, 'defect_id')}.f32"
+
+
+def _get_part_type_id(properties: Properties) -> str:
+    return properties.part_type_id or properties.part_type
+
+
+def _write_export(directory: Path, properties: Properties, output: Path) -> Calibration:
+    if (stored := read_stored_calibration(directory)) is None:
+        raise NotFoundError(f"state_directory={directory} holds no intact calibration")
+    calibration, parts, _ = stored
+    files, defects = DefectFiles(directory), {}
+    with zipfile.ZipFile(output, "w") as archive:
+        with (
+            (directory / parts.name).open("rb") as source,
+            archive.open(_PARTS_NAME, "w", force_zip64=True) as target,
+        ):
+            shutil.copyfileobj(source, target, 2**20)
+        for defect_id in files.list_defect_ids():
+            if (item := files.read_defect(defect_id)) is None:
+                raise InvalidInputError(
+                    f"the stored defect_id={defect_id!r} is corrupt; add it again or remove it"
+                )
+            defects[defect_id] = item[0]
+            archive.writestr(_format_defect_name(defect_id), item[1].tobytes())
+        header = ExportHeader(
+            format_version=EXPORT_FORMAT_VERSION,
+            part_type_id=_get_part_type_id(properties),
+            station_id=properties.station_id,
+            extractor_id=properties.extractor_id,
+            calibration=calibration,
+            parts=parts,
+            defects=defects,
+        )
+        archive.writestr(_HEADER_NAME, msgspec.json.encode(header))
+    return calibration
+
+
+def export_to_file(directory: Path, properties: Properties, path: Path) -> Calibration:
+    """Export the state in `directory`, which a Station may be using, atomically and privately."""
+    if not path.absolute().parent.is_dir():
+        raise InvalidInputError(f"cannot write {path}: its directory does not exist")
+    with tempfile.TemporaryDirectory(dir=path.absolute().parent) as name:
+        (temporary_path := Path(name, path.name)).touch(mode=0o600)
+        calibration = _write_export(directory, properties, temporary_path)
+        sync_file(temporary_path)
+        replace_file(temporary_path, path.absolute())
+    return calibration
+
+
+def check_origin(header: ExportHeader, properties: Properties, allow_other_station: bool) -> None:
+    """Refuse parts that say nothing about this station's scores."""
+    for name, found, expected in (
+        ("part_type_id", header.part_type_id, _get_part_type_id(properties)),
+        ("extractor_id", header.extractor_id, properties.extractor_id),
+        ("dimension", header.parts.dimension, properties.dimension),
+    ):
+        if found != expected:
+            raise ConflictError(
+                f"the calibration is for {name}={found!r}, but this station has {expected!r}; "
+                "call calibrate_threshold with new parts"
+            )
+    if header.station_id != properties.station_id and not allow_other_station:
+        raise ConflictError(
+            f"the calibration is from station_id={header.station_id!r}, not "
+            f"{properties.station_id!r}. It is valid only for the same camera, lens and lighting; "
+            "if those are unchanged, pass allow_other_station"
+        )
+
+
+def _read_header(archive: zipfile.ZipFile, name: str) -> ExportHeader:
+    with archive.open(_HEADER_NAME) as source:
+        encoded = source.read(_MAX_HEADER_BYTES)
+    header = decode_record(encoded, ExportHeader, EXPORT_FORMAT_VERSION, name)
+    counts, size = header.parts.patch_counts, archive.getinfo(_PARTS_NAME).file_size
+    if min(counts, default=0) < 1 or size != 4 * sum(counts) * header.parts.dimension:
+        raise zipfile.BadZipFile(f"{_PARTS_NAME} does not match {_HEADER_NAME}")
+    for defect_id in header.defects:
+        archive.getinfo(_format_defect_name(defect_id))
+    if (corrupt_name := archive.testzip()) is not None:
+        raise zipfile.BadZipFile(f"the checksum of {corrupt_name} is wrong")
+    return header
+
+
+@contextlib.contextmanager
+def open_export(file: Path | IO[bytes]) -> Iterator[Export]:
+    name = str(file) if isinstance(file, Path) else "the input"
+    with contextlib.ExitStack() as stack:
+        try:
+            archive = stack.enter_context(zipfile.ZipFile(file))
+            header = _read_header(archive, name)
+        except (zipfile.BadZipFile, zlib.error, EOFError, KeyError) as error:
+            raise InvalidInputError(f"{name} is no intact calibration export: {error}") from error
+        yield Export(header, archive)

@@ -1,0 +1,104 @@
+import zipfile
+
+import numpy as np
+import pytest
+
+from refbank import errors
+
+
+@pytest.fixture
+def export_path(line):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(400))
+    with line.open_station() as station:
+        with pytest.raises(errors.NotFoundError, match="no intact calibration"):
+            station.export_calibration(line.directory / "saved.zip")
+        assert not (line.directory / "saved.zip").exists()
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        station.export_calibration(line.directory / "saved.zip")
+    return line.directory / "saved.zip"
+
+
+def test_replacement_gives_the_same_verdicts(line_on_each_path, tmp_path):
+    line, path = line_on_each_path, tmp_path / "saved.zip"
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(400))
+    normal_parts = [line.sample_patches(20 + index % 3) for index in range(99)]
+    normal_parts[7][0, 5] = 3
+    parts = [*line.sample_parts(10), normal_parts[7], np.zeros((20, 8))]
+    results = []
+    for directory_name in ("old", "replacement"):
+        with line.open_station(directory_name=directory_name) as station:
+            station.wait_until_ready()
+            if directory_name == "old":
+                calibration = station.calibrate_threshold(normal_parts, 0.05)
+                station.export_calibration(path)
+            else:
+                assert station.import_calibration(str(path)) == calibration
+            verdicts = map(station.inspect_part, parts)
+            results.append([(v.outcome, v.score, v.threshold, v.reason) for v in verdicts])
+    assert results[0] == results[1] and 7 in calibration.outlier_indices
+    assert path.stat().st_mode & 0o077 == 0
+
+
+def test_import_does_not_lift_the_threshold_cap(line):
+    line.create_part_type(capacity=1000)
+    vectors, path = line.sample_patches(400), line.directory / "saved.zip"
+    receipt = line.client.submit_contribution(line.part_type, vectors, station_id="x", sequence=1)
+    line.publish_vectors(line.sample_patches(400, offset=2))
+    with line.open_station() as station:
+        threshold = station.calibrate_threshold(line.sample_parts(19), 0.05).threshold
+        station.export_calibration(path)
+    version = line.retract_contribution(receipt)
+    with line.open_station(directory_name="replacement") as station:
+        calibration = station.import_calibration(path)
+    assert (calibration.version, calibration.needs_recalibration) == (version, True)
+    assert calibration.threshold == pytest.approx(1.05 * threshold)
+
+
+def test_known_defect_that_passes_by_now_still_stops_passes(line, export_path):
+    part, defect = line.export_bank()[:20], line.sample_patches(20)
+    defect[0, 5] = 1
+    with line.open_station() as station:
+        station.add_known_defect(defect, defect_id="scratch")
+        station.override_known_defect("scratch")
+        station.export_calibration(export_path)
+        assert station.inspect_part(part).outcome == "pass"
+    line.publish_vectors(defect)
+    with line.open_station(directory_name="replacement") as station:
+        for _ in range(2):
+            station.import_calibration(export_path)
+            assert "scratch" in station.inspect_part(part).reason
+
+
+def test_calibration_of_another_camera_extractor_or_part_type_is_refused(line, export_path):
+    with line.open_station("s2") as station:
+        with pytest.raises(errors.ConflictError, match="allow_other_station"):
+            station.import_calibration(export_path)
+        assert station.import_calibration(export_path, allow_other_station=True).part_count == 19
+    with (
+        line.open_station(directory_name="v2", extractor_id="v2") as station,
+        pytest.raises(errors.ConflictError, match="extractor_id"),
+    ):
+        station.import_calibration(export_path)
+    line.client.delete_part_type(line.part_type)
+    line.create_part_type()
+    with (
+        line.open_station(directory_name="next") as station,
+        pytest.raises(errors.ConflictError, match="part_type_id"),
+    ):
+        station.import_calibration(export_path)
+
+
+def test_damaged_file_leaves_the_calibration_as_it_was(line, export_path):
+    content = export_path.read_bytes()
+    with zipfile.ZipFile(other_path := line.directory / "other.zip", "w") as archive:
+        archive.writestr("notes.txt", "")
+    flipped = content[:500] + bytes([content[500] ^ 1]) + content[501:]
+    with line.open_station() as station:
+        calibration = station.calibrate_threshold(line.sample_parts(39), 0.05)
+        for damaged in (b"", content[:-40], flipped, other_path.read_bytes()):
+            export_path.write_bytes(damaged)
+            with pytest.raises(errors.InvalidInputError, match="no intact calibration export"):
+                station.import_calibration(export_path)
+        assert station.get_state().calibration == calibration

@@ -15,12 +15,13 @@ import msgspec
 from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
-from refbank.protocol import ledger, messages, reviews
+from refbank.protocol import ledger, messages, reviews, withdrawals
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.origins import Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
@@ -155,7 +156,20 @@ OPERATIONS = {
     ),
     "list_receipt_keys": Operation("List the public keys that verify receipts.", list[str]),
     "restore_receipt_key": Operation("Trust a backup's receipt key; return all keys.", list[str]),
-    "trace_vector": Operation("Find the contribution of a vector.", ledger.ContributionRecord),
+    "trace_vector": Operation(
+        "Find the contribution of a vector, and its approval batch, part and patch.",
+        ledger.ContributionRecord,
+    ),
+    "find_approval": Operation(
+        "List the acknowledged rows that were approved together with a vector.",
+        withdrawals.ApprovalSelection,
+    ),
+    "withdraw_rows": Operation(
+        "Exclude rows of contributions from all later versions, in one version. A station may "
+        "withdraw only its own. Wait with get_contribution and wait_until=retracted.",
+        withdrawals.WithdrawalResult,
+        withdrawals.WithdrawalRequest,
+    ),
     "list_stations": Operation("List each station's activity.", list[messages.StationStatus]),
     "list_station_changes": Operation(
         "List a station's contributions that were acknowledged or retracted after after_version, "
@@ -304,6 +318,8 @@ PARAMETER_DESCRIPTIONS = {
     "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
     "or a recovery has lost. If it is valid, the upload is not screened again.",
     "since": "Only the contributions that were acknowledged at this time or later.",
+    "origins_bytes": "The size of an Origins object in JSON that follows the array in the body. "
+    "With it, each row traces to its approval batch, and a batch can be withdrawn.",
     "after_vector_id": "The first_vector_id of the previous page's last record.",
 }
 ERROR_TYPES = (
@@ -420,6 +436,7 @@ def list_public_endpoints() -> list[Endpoint]:
 
 def create_document() -> dict[str, Any]:
     builder = DocumentBuilder(PARAMETER_DESCRIPTIONS)
+    builder.create_schema(Origins)
     health = {
         "operationId": "get_health",
         "summary": "Succeed if this node is ready.",

@@ -21,8 +21,8 @@ class FormatHeader(msgspec.Struct):
     format_version: int
 
 
-def check_format_version(found: int, expected: int, description: str) -> None:
-    if found != expected:
+def check_format_version(found: int, expected: int | tuple[int, ...], description: str) -> None:
+    if found not in (expected if isinstance(expected, tuple) else [expected]):
         raise InvalidInputError(
             f"{description} has format_version={found}; this release reads only {expected}"
         )
@@ -31,7 +31,7 @@ def check_format_version(found: int, expected: int, description: str) -> None:
 def decode_record(
     encoded: bytes | memoryview,
     record_type: type[T],
-    expected_version: int,
+    expected_version: int | tuple[int, ...],
     description: str,
     decode: Callable[..., Any] = msgspec.json.decode,
 ) -> T:

@@ -57,7 +57,15 @@ class Publisher:
         output = merging.run_merge_task(self.store.directory, task, [c[-1] for c in children], 1)
         return [*(digest for outputs in children for digest in outputs), output]
 
-    def build_draft(self, contributions=(), retracted=(), base=None, version=None, recompute=False):
+    def build_draft(
+        self,
+        contributions=(),
+        retracted=(),
+        base=None,
+        version=None,
+        recompute=False,
+        withdrawals=(),
+    ):
         base = base or self.head
         retracted_ids = {contribution.receipt.contribution_id for contribution in retracted}
         tree = plan_merge_tasks(self.part_type, base, contributions, retracted_ids)
@@ -80,6 +88,7 @@ class Publisher:
             self.run_tasks(tree) if tree and not recompute else [],
             1.0,
             1,
+            withdrawals=withdrawals,
             recompute=recompute,
             compaction=self.compaction,
             may_compact=self.may_compact,

@@ -15,6 +15,7 @@ import pytest
 from refbank import Station, errors
 from refbank.protocol.heads import read_statement, sign_head
 from refbank.protocol.signatures import SigningKey
+from refbank.protocol.withdrawals import RowSelection
 from refbank.server.config import read_node_config
 from refbank.station.head_tracker import add_head
 from refbank.testing import LocalCluster
@@ -219,6 +220,46 @@ def test_no_other_claim_stops_publishing(factory):
     assert add_head([first], second, "other") == [first, second]
     assert add_head([first], create_head(5, "c"), None) == [first]
     assert add_head([second], first, None) == [second]
+
+
+def test_withdrawal_outlives_a_rollback(factory):
+    """The snapshot has one contribution with the withdrawn batch, and lacks another."""
+    admin, normal = factory.admin, RNG.normal(size=(5, 8)).astype(np.float32)
+    with factory.open_station() as station:
+        batch_id = station.add_approved_patches(DEFECT)
+        admin.wait_until_published(*station.sync_contributions())
+        factory.take_snapshot()
+        lost_batch_id = station.add_approved_patches(-DEFECT)
+        station.add_approved_patches(normal)
+        station.sync_contributions()
+        station.withdraw_batch(lost_batch_id)
+        (vector_id,) = admin.score_patches("panel", DEFECT).vector_ids
+        (identifier,) = admin.withdraw_approval("panel", vector_id, reason="a defect")
+        version = admin.wait_until_retracted("panel", identifier)
+        wait_until(lambda: station.inspect_part(DEFECT).version >= version)
+    factory.restore_snapshot()
+    factory.recover_cluster()
+    with factory.open_station() as station:
+        assert admin.wait_until_retracted("panel", identifier, 120) > version  # without a sync
+        admin.wait_until_published(*station.sync_contributions())
+        assert station.get_state().withdrawn_batch_ids == [batch_id, lost_batch_id]
+    distances = admin.score_patches("panel", np.concatenate([DEFECT, -DEFECT, normal])).distances
+    assert distances[:2].min() > 1 and distances[2:].max() == 0
+
+
+def test_recovery_keeps_an_unpublished_withdrawal(factory):
+    receipt = factory.submit_vectors()
+    rows = [RowSelection(contribution_id=receipt.contribution_id, row_indices=(3,))]
+    factory.admin.wait_until_published(receipt)
+    factory.admin.withdraw_rows("panel", rows, reason="a defect")
+    with factory.stop_nodes():
+        for path in factory.cluster.directory.path.glob("metadata.sqlite*"):
+            path.unlink()
+        factory.run_command(
+            "cluster", "recover", "--yes", config=factory.cluster.get_config_path(0)
+        )
+    version = factory.admin.wait_until_retracted("panel", receipt.contribution_id, 120)
+    assert factory.admin.get_manifest("panel", version).row_count == 99
 
 
 def test_retraction_precedes_the_resend(factory):

@@ -70,6 +70,14 @@ class ModelCluster:
         self.entries[index] = replace(self.entries[index], is_retracted=True)
         self.read_head()
 
+    def withdraw_rows(self, row_indices):
+        """The rows are those of the first contribution, so their indices are their vector IDs."""
+        call = {"contribution_id": "c0", "row_indices": row_indices, "approval": None, **PART_TYPE}
+        for is_acknowledged in (False, True):
+            self.record_event(events.WithdrawalCall, is_acknowledged=is_acknowledged, **call)
+        self.entries[0] = replace(self.entries[0], withdrawn_ids=row_indices)
+        self.read_head()
+
     def read_head(self):
         version = self.head
         return self.record_event(
@@ -87,6 +95,9 @@ class ModelCluster:
         input_ids = np.concatenate(
             [entry.first_vector_id + np.arange(ROW_COUNT) for entry in merged_entries]
         )
+        input_ids = np.setdiff1d(
+            input_ids, [i for e in merged_entries for i in e.withdrawn_ids]
+        ).astype(int)
         inputs = np.concatenate(self.blocks)[input_ids]
         matrix, chosen = compute_distance_matrix(inputs, inputs), [0]
         while len(chosen) < CAPACITY:
@@ -244,6 +255,36 @@ def test_ignored_retraction(cluster):
 
 def test_retraction_without_request(cluster):
     cluster.entries[0] = replace(cluster.entries[0], is_retracted=True)
+    cluster.publish_version()
+    cluster.assert_caught("P1", "without a request")
+
+
+def test_withdrawn_rows_leave_the_certificate_for_good(cluster):
+    entries = list(cluster.entries)
+    cluster.withdraw_rows((0, 5))
+    cluster.publish_version()
+    assert check_history(cluster.events).violations == []
+    cluster.publish_version(entries)
+    cluster.assert_caught("P1", "replaced the entry")
+
+
+def test_withdrawn_rows_that_stay(cluster):
+    entries = list(cluster.entries)
+    cluster.withdraw_rows((0, 5))
+    cluster.publish_version(merged_entries=entries)
+    cluster.assert_caught("P1", "withdrawn, retracted or unlisted")
+
+
+def test_ignored_withdrawal(cluster):
+    entries = list(cluster.entries)
+    cluster.withdraw_rows((0, 5))
+    cluster.publish_version(entries)
+    cluster.assert_caught("P1", "the withdrawal of (0, 5)")
+
+
+def test_withdrawal_of_more_rows_than_requested(cluster):
+    cluster.withdraw_rows((0,))
+    cluster.entries[0] = replace(cluster.entries[0], withdrawn_ids=(0, 5))
     cluster.publish_version()
     cluster.assert_caught("P1", "without a request")
 

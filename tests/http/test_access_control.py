@@ -23,6 +23,7 @@ STATION_CHANGES = {
         "contributions",
         "scores",
         "head-checks",
+        "withdrawals",
         "contributions/{contribution_id}/retraction",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",

@@ -112,6 +112,10 @@ def test_every_operation_answers_as_described(
         call(operation_id, **door, version=2)
     call("list_removed_ids", **door, version=2, after_version=1)
     call("trace_vector", **door, vector_id=60)
+    rows = call("find_approval", **door, vector_id=60)["contributions"]
+    assert call("withdraw_rows", {"reason": "test", "contributions": rows}, **door)[
+        "contribution_ids"
+    ]
     call("score_bank", body, **door, min_version=2)
     call("score_bank", body, **door, format="json", top_count=3)
     call("read_blob", **door, digest=call("list_manifests", **door, limit=1)[0]["ledger"])

@@ -52,12 +52,17 @@ async def test_majority_has_the_entry_before_the_answer(nodes):
 async def test_resend_completes_the_copies_of_a_writer_that_crashed(nodes):
     receipt = await nodes[0].submit_rows(1)
     await nodes[0].retract_contribution(receipt)
-    for node in nodes:
-        node.archive.copies.delete_entries(node.archive.copies.list_entries())
+
+    def delete_copies():
+        for node in nodes:
+            node.archive.copies.delete_entries(node.archive.copies.list_entries())
+
+    delete_copies()
     assert await nodes[1].submit_rows(1) == receipt
-    assert count_copies(nodes) == [1, 1, 0]
+    assert count_copies(nodes) == [2, 2, 0]  # The two may have been acknowledged together.
+    delete_copies()
     await nodes[1].retract_contribution(receipt)
-    assert count_copies(nodes) == [2, 2, 0]
+    assert count_copies(nodes) == [1, 1, 0]
 
 
 async def test_node_that_missed_a_commit_recognizes_its_contributions(nodes):

@@ -12,7 +12,9 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from refbank.banks.segments import read_segment, write_segment
+from refbank.banks.origins import encode_trailer, split_trailer
+from refbank.banks.segments import decode_segment, encode_segment
+from refbank.protocol.origins import Origins
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import MAX_DIMENSION, VectorIds, Vectors, compute_vectors_digest
 
@@ -54,15 +56,17 @@ def _compute_checksums(
     return sums
 
 
-def write_contribution(blobs: BlobStore, vectors: Vectors) -> str:
+def write_contribution(blobs: BlobStore, vectors: Vectors, origins: Origins | None = None) -> str:
     key = np.uint64(compute_digest_key(compute_vectors_digest(vectors)))
     records = np.empty((len(vectors), vectors.shape[1] + 2), np.uint32)
     records[:, :-2] = vectors.view(np.uint32)
     checksums = _compute_checksums(records[:, :-2], np.arange(len(vectors)), key)
     records[:, -2:] = checksums.view(np.uint32).reshape(-1, 2)
-    return write_segment(blobs, CONTRIBUTION_KIND, records=records)
+    segment = encode_segment(CONTRIBUTION_KIND, {"records": records})
+    return blobs.write([*segment, encode_trailer(origins)])
 
 
 def read_contribution(blobs: BlobStore, digest: str) -> Vectors:
     """Return all rows as a strided view."""
-    return read_segment(blobs, digest, CONTRIBUTION_KIND)["records"][:, :-2].view(np.float32)
+    segment, _ = split_trailer(blobs.read(digest))
+    return decode_segment(segment, CONTRIBUTION_KIND)["records"][:, :-2].view(np.float32)

@@ -13,11 +13,13 @@ from refbank.banks.tables import RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    WITHDRAWING_LEDGER_FORMAT_VERSION,
     Contribution,
     LedgerChunk,
     LedgerEntry,
     Novelty,
     Retraction,
+    Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
 from refbank.vectors import Distances, VectorIds
@@ -48,10 +50,11 @@ class DraftLedger:
         version: int,
         contributions: Sequence[Contribution],
         retractions: Sequence[Retraction],
+        withdrawals: Sequence[Withdrawal] = (),
     ) -> None:
         if base is not None and base.version > version:
             raise ConflictError(f"version={version} is below the base's version={base.version}")
-        self._base, self.parent = base, base
+        self._base, self.parent, self._history = base, base, store.history
         self._inherited = LedgerChunk(
             format_version=LEDGER_FORMAT_VERSION, entries=(), retractions=()
         )
@@ -95,6 +98,10 @@ class DraftLedger:
         self._new_retractions = tuple(new.values())
         self._new_retracted_indices = np.array(sorted(new), np.int64)
         self.new_retracted_ids = self._list_vector_ids(self._new_retracted_indices)
+        self._new_withdrawals = self._exclude_applied(withdrawals)
+        if self._new_withdrawals:  # Repair accepts an ID that it has already removed.
+            withdrawn_ids = self._list_withdrawn_ids(self._new_withdrawals)
+            self.new_retracted_ids = np.union1d(self.new_retracted_ids, withdrawn_ids)
         is_new = self.added["first_vector_id"] >= self.first_new_id
         is_new_and_live = is_new & ~self.is_retracted[committed_count:]
         self.new_live_ids = list_vector_ids(self.added[is_new_and_live])
@@ -105,10 +112,37 @@ class DraftLedger:
         rows = [self.committed[committed], self.added[added - len(self.committed)]]
         return list_vector_ids(np.concatenate(rows))
 
+    def _exclude_applied(self, withdrawals: Sequence[Withdrawal]) -> tuple[Withdrawal, ...]:
+        parent_version = self.parent.version if self.parent else 0
+        applied_ids = {item.withdrawal_id for item in self._inherited.withdrawals}
+        return tuple(
+            item
+            for key, item in {item.withdrawal_id: item for item in withdrawals}.items()
+            if key not in applied_ids
+            and not 0 < self._history.get_withdrawal_version(item) <= parent_version
+        )
+
+    def _list_withdrawn_ids(self, withdrawals: Sequence[Withdrawal]) -> VectorIds:
+        contribution_ids = [item.contribution_id for item in withdrawals]
+        indices = self._history.find_draft_indices(
+            contribution_ids, len(self.committed), self.added
+        )
+        parts = [
+            self._list_vector_ids(np.array([index]))[list(item.row_indices)]
+            for index, item in zip(indices, withdrawals, strict=True)
+        ]
+        return np.concatenate([np.empty(0, np.int64), *parts])
+
     def list_earlier_retracted_ids(self) -> VectorIds:
         """Return the vectors that the base already lacks."""
         indices = np.flatnonzero(self.is_retracted)
-        return self._list_vector_ids(np.setdiff1d(indices, self._new_retracted_indices))
+        committed = self._history.list_withdrawn_ids(self.parent.version if self.parent else 0)
+        parts = [
+            self._list_vector_ids(np.setdiff1d(indices, self._new_retracted_indices)),
+            np.array(committed, np.int64),
+            self._list_withdrawn_ids(self._inherited.withdrawals),
+        ]
+        return np.unique(np.concatenate(parts))
 
     def list_residual_radii(self) -> Distances:
         return np.concatenate([self.committed["residual_radius"], self.added["residual_radius"]])
@@ -122,8 +156,12 @@ class DraftLedger:
                 distances[: entry.contribution.receipt.row_count], self._base
             )
             entries.append(msgspec.structs.replace(entry, novelty=novelty))
+        withdrawals = self._inherited.withdrawals + self._new_withdrawals
         chunk = LedgerChunk(
-            format_version=LEDGER_FORMAT_VERSION,
+            format_version=WITHDRAWING_LEDGER_FORMAT_VERSION
+            if withdrawals
+            else LEDGER_FORMAT_VERSION,
+            withdrawals=withdrawals,
             entries=tuple(entries),
             retractions=self._inherited.retractions + self._new_retractions,
         )

@@ -27,7 +27,13 @@ from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable, c
 from refbank.banks.station_totals import StationTotals
 from refbank.banks.tables import GrowingTable, RowIndex, RowIndices
 from refbank.errors import ConflictError
-from refbank.protocol.ledger import ContributionRecord, LedgerChunk, LedgerEntry, Retraction
+from refbank.protocol.ledger import (
+    ContributionRecord,
+    LedgerChunk,
+    LedgerEntry,
+    Retraction,
+    Withdrawal,
+)
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import StationStatus
 from refbank.storage.packs import DIGEST_DTYPE, Digests
@@ -51,6 +57,7 @@ class _Frame(msgspec.Struct, array_like=True, gc=False):
     new_stations: list[str]
     contributions: bytes  # a contribution table
     retracted_indices: list[int]
+    withdrawals: tuple[tuple[str, int], ...] = ()  # each ID, with the index of its contribution
 
 
 def compute_id_key(contribution_id: str) -> bytes:
@@ -114,7 +121,9 @@ class History:
         self._by_station = RowIndex(lambda rows: rows["station_index"])
         self._station_totals = StationTotals()
         self._log_size = 0
-        self.retracted_version = 0  # the newest version that applies a retraction
+        self._withdrawal_versions: dict[str, int] = {}  # by withdrawal ID
+        self._withdrawing_versions: dict[int, list[int]] = {}  # by first vector ID
+        self.retracted_version = 0  # the newest version that applies a retraction or a withdrawal
         self.retracted_row_count = 0  # of all retracted contributions
 
     # The log
@@ -153,6 +162,11 @@ class History:
         if indices := frame.retracted_indices:
             table["retracted_version"][indices] = self.retracted_version = item.version
             self.retracted_row_count += int(table["row_count"][indices].sum())
+        for withdrawal_id, index in frame.withdrawals:
+            self._withdrawal_versions[withdrawal_id] = self.retracted_version = item.version
+            first_vector_id = int(table["first_vector_id"][index])
+            versions = self._withdrawing_versions.get(first_vector_id, [])
+            self._withdrawing_versions[first_vector_id] = sorted({*versions, item.version})
         for station_id in frame.new_stations:
             self._station_indices[station_id] = len(self._station_indices)
         digests = bytes.fromhex(item.manifest + item.ledger + item.row_changes)
@@ -197,7 +211,12 @@ class History:
             digests = VersionDigests(
                 manifest.version, manifest.digest, manifest.ledger, manifest.row_changes
             )
-            frame = _Frame(digests, new_stations, table.tobytes(), retracted_indices)
+            withdrawn_ids = [item.contribution_id for item in chunk.withdrawals]
+            indices = self.find_draft_indices(withdrawn_ids, len(self.get_table()), table)
+            withdrawals = tuple(
+                zip((w.withdrawal_id for w in chunk.withdrawals), indices, strict=True)
+            )
+            frame = _Frame(digests, new_stations, table.tobytes(), retracted_indices, withdrawals)
             self._write_frame(frame)
             self._apply_frame(frame)
 
@@ -299,18 +318,57 @@ class History:
             receipt, retraction = entry.contribution.receipt, None
             if retracted_version and (max_version is None or retracted_version <= max_version):
                 retraction = index_retractions(retracted_version)[receipt.contribution_id]
-            records.append(
-                ContributionRecord(
-                    receipt=receipt,
-                    residual_radius=entry.contribution.residual_radius,
-                    version=version,
-                    first_vector_id=first_vector_id,
-                    novelty=entry.novelty,
-                    retraction=retraction,
-                    retracted_version=retracted_version if retraction else None,
-                )
+            record = ContributionRecord(
+                receipt=receipt,
+                residual_radius=entry.contribution.residual_radius,
+                version=version,
+                first_vector_id=first_vector_id,
+                novelty=entry.novelty,
+                retraction=retraction,
+                retracted_version=retracted_version if retraction else None,
             )
+            if first_vector_id in self._withdrawing_versions:
+                record = self._add_withdrawals(record, first_vector_id, max_version)
+            records.append(record)
         return records
+
+    def _add_withdrawals(
+        self, record: ContributionRecord, first_vector_id: int, max_version: int | None
+    ) -> ContributionRecord:
+        with self._lock:
+            versions = self._withdrawing_versions.get(first_vector_id, [])
+        versions = [v for v in versions if max_version is None or v <= max_version]
+        withdrawals = tuple(
+            item
+            for version in versions
+            for item in self._read_version_chunk(version).withdrawals
+            if item.contribution_id == record.receipt.contribution_id
+        )
+        row_indices = sorted({index for item in withdrawals for index in item.row_indices})
+        return msgspec.structs.replace(
+            record,
+            withdrawals=withdrawals,
+            withdrawn_vector_ids=tuple(first_vector_id + index for index in row_indices),
+            withdrawn_version=max(versions, default=None),
+        )
+
+    def get_withdrawal_version(self, withdrawal: Withdrawal) -> int:
+        """Return the version that applies it, or 0."""
+        return self._withdrawal_versions.get(withdrawal.withdrawal_id, 0)
+
+    def list_withdrawn_ids(self, max_version: int) -> list[int]:
+        """Return the vector IDs that the versions up to `max_version` withdraw."""
+        with self._lock:
+            table, first_ids = self.get_table(), sorted(self._withdrawing_versions)
+        records = self._read_records(
+            table[table["first_vector_id"].searchsorted(first_ids)], max_version
+        )
+        return [vector_id for record in records for vector_id in record.withdrawn_vector_ids]
+
+    def get_blob(self, first_vector_id: int) -> str:
+        table = self.get_table()
+        row = table[bisect.bisect_left(table["first_vector_id"], first_vector_id)]
+        return bytes(row["blob"]).hex()
 
     def find_duplicate(
         self, station_id: str, sequence: int, digest: str
@@ -372,11 +430,16 @@ class History:
     def list_station_changes(
         self, station_id: str, after_version: int, contribution_ids: Sequence[str]
     ) -> list[ContributionRecord]:
-        """Return the station's records that a later version adds or retracts, or that are named."""
+        """Return the station's records that a later version adds or changes, or that are named."""
         table, indices = self.find_station_indices(station_id)
         is_changed = indices >= bisect.bisect_right(table["version"], after_version)
         if self.retracted_version > after_version:
             is_changed |= table["retracted_version"][indices] > after_version
+            with self._lock:
+                first_ids = [
+                    i for i, v in self._withdrawing_versions.items() if v[-1] > after_version
+                ]
+            is_changed |= np.isin(table["first_vector_id"][indices], first_ids)
         if contribution_ids:
             is_changed |= np.isin(indices, self.find_indices(contribution_ids))
         return self._read_records(table[indices[is_changed]])

@@ -42,7 +42,7 @@ from refbank.coreset import (
 )
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.manifests import (
     MANIFEST_FORMAT_VERSION,
     Manifest,
@@ -154,6 +154,7 @@ def build_draft(
     created_at: float,
     thread_count: int,
     *,
+    withdrawals: Sequence[Withdrawal] = (),
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
@@ -169,7 +170,7 @@ def build_draft(
     store = _open_store(directory)
     blobs = store.blobs
     try:
-        ledger = DraftLedger(store, base, version, contributions, retractions)
+        ledger = DraftLedger(store, base, version, contributions, retractions, withdrawals)
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise

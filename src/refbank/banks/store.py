@@ -9,8 +9,13 @@ from pathlib import Path
 from refbank.banks.contributions import write_contribution
 from refbank.banks.history import History
 from refbank.formats import decode_record
-from refbank.protocol.ledger import LEDGER_FORMAT_VERSION, LedgerChunk
+from refbank.protocol.ledger import (
+    LEDGER_FORMAT_VERSION,
+    WITHDRAWING_LEDGER_FORMAT_VERSION,
+    LedgerChunk,
+)
 from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.origins import Origins
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import Vectors
 
@@ -32,7 +37,8 @@ def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:
 
 
 def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
-    return decode_record(blobs.read(digest), LedgerChunk, LEDGER_FORMAT_VERSION, "the ledger chunk")
+    versions = (LEDGER_FORMAT_VERSION, WITHDRAWING_LEDGER_FORMAT_VERSION)
+    return decode_record(blobs.read(digest), LedgerChunk, versions, "the ledger chunk")
 
 
 class PartTypeStore:
@@ -43,9 +49,9 @@ class PartTypeStore:
         self.blobs = open_blob_store(directory)
         self.history = History(directory, functools.partial(read_ledger_chunk, self.blobs))
 
-    def write_contribution(self, vectors: Vectors) -> str:
-        """Store `vectors` durably and return the blob's digest, which depends only on them."""
-        return write_contribution(self.blobs, vectors)
+    def write_contribution(self, vectors: Vectors, origins: Origins | None = None) -> str:
+        """Store the rows durably. The returned digest depends only on the arguments."""
+        return write_contribution(self.blobs, vectors, origins)
 
     def read_manifest(self, digest: str) -> Manifest:
         return read_manifest(self.blobs, digest)

@@ -73,6 +73,9 @@ class _Verifier:
         self._chunks = [store.read_ledger_chunk(item) for item in self._chain]
         self._entries = [entry for chunk in self._chunks for entry in chunk.entries]
         self._retracted_ids = {r.contribution_id for c in self._chunks for r in c.retractions}
+        self._withdrawn_rows: dict[str, list[int]] = {}  # by contribution ID
+        for item in (item for chunk in self._chunks for item in chunk.withdrawals):
+            self._withdrawn_rows.setdefault(item.contribution_id, []).extend(item.row_indices)
         table = create_table(self._entries, manifest.version)
         self._reader = VectorReader(store.blobs, table, manifest.dimension, thread_count)
 
@@ -84,6 +87,9 @@ class _Verifier:
 
     def _is_retracted(self, entry: LedgerEntry) -> bool:
         return entry.contribution.receipt.contribution_id in self._retracted_ids
+
+    def _list_withdrawn_rows(self, entry: LedgerEntry) -> list[int]:
+        return self._withdrawn_rows.get(entry.contribution.receipt.contribution_id, [])
 
     def _iterate_batches(self, vector_ids: VectorIds) -> Iterator[VectorIds]:
         batch_size = _BATCH_VALUE_COUNT // self._manifest.dimension
@@ -124,6 +130,7 @@ class _Verifier:
     def _check_ledger(self) -> Check:
         identities: set[tuple[str | int, ...]] = set()
         retracted: set[str] = set()
+        row_counts: dict[str, int] = {}  # by contribution ID
         entry_count = vector_count = error_count = 0
         previous = None
         for manifest, chunk in zip(self._chain, self._chunks, strict=True):
@@ -140,25 +147,39 @@ class _Verifier:
                     keys.remove(sequence_key)
                 error_count += entry.first_vector_id != vector_count or bool(keys & identities)
                 identities |= keys
+                row_counts[receipt.contribution_id] = receipt.row_count
                 entry_count, vector_count = entry_count + 1, vector_count + receipt.row_count
             identities |= sequence_keys  # No later upload may reuse a recovered sequence.
             for retraction in chunk.retractions:
                 identifier = retraction.contribution_id
                 error_count += (identifier,) not in identities or identifier in retracted
                 retracted.add(identifier)
+            for item in chunk.withdrawals:
+                valid_indices = range(row_counts.get(item.contribution_id, 0))
+                error_count += not all(index in valid_indices for index in item.row_indices)
             counts = (manifest.contribution_count, manifest.vector_count)
             error_count += counts != (entry_count, vector_count)
             previous = manifest
-        detail = f"{entry_count} contributions, {len(retracted)} retracted, {error_count} errors"
+        withdrawn_count = sum(len(set(indices)) for indices in self._withdrawn_rows.values())
+        detail = (
+            f"{entry_count} contributions, {len(retracted)} retracted, {withdrawn_count} rows "
+            f"withdrawn, {error_count} errors"
+        )
         return Check("ledger", error_count == 0, detail)
 
     def _check_rows(self, row_ids: VectorIds) -> Check:
         manifest = self._manifest
         first_ids = [*(entry.first_vector_id for entry in self._entries), manifest.vector_count]
         is_valid = np.array([False, *(not self._is_retracted(e) for e in self._entries), False])
-        invalid_count = np.count_nonzero(~is_valid[np.searchsorted(first_ids, row_ids, "right")])
+        withdrawn_ids = [
+            e.first_vector_id + i for e in self._entries for i in self._list_withdrawn_rows(e)
+        ]
+        invalid_count = np.count_nonzero(
+            ~is_valid[np.searchsorted(first_ids, row_ids, "right")]
+            | np.isin(row_ids, withdrawn_ids)
+        )
         passed = invalid_count == 0 and len(row_ids) == manifest.row_count <= manifest.capacity
-        detail = f"{len(row_ids)} rows, {invalid_count} retracted or unacknowledged"
+        detail = f"{len(row_ids)} rows, {invalid_count} retracted, withdrawn or unacknowledged"
         return Check("rows", bool(passed), detail)
 
     def _check_shards(self, row_ids: VectorIds) -> Check:
@@ -211,7 +232,9 @@ class _Verifier:
             if not is_intact or compute_vectors_digest(vectors) != receipt.digest:
                 mismatch_count += 1
             elif not self._is_retracted(entry):
-                parts.append(vectors)
+                if withdrawn_rows := self._list_withdrawn_rows(entry):
+                    vectors = np.delete(vectors, withdrawn_rows, axis=0)
+                parts += [vectors] if len(vectors) else []
                 value_count += vectors.size
             if value_count >= _BATCH_VALUE_COUNT:
                 radius = max(radius, self._find_max_distance(index, parts))

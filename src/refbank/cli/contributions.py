@@ -57,6 +57,13 @@ def _print_record(record: ContributionRecord, as_json: bool) -> None:
             "retracted_at": format_time(record.retraction.retracted_at),
             "retracted_version": record.retracted_version,
         }
+    if record.withdrawals:
+        fields["withdrawn_row_count"] = len({i for w in record.withdrawals for i in w.row_indices})
+        fields["withdrawn_version"] = record.withdrawn_version
+    if record.origin is not None:
+        approved_at = record.origin.approved_at
+        fields |= msgspec.structs.asdict(record.origin)
+        fields["approved_at"] = approved_at and format_time(approved_at)
     print_fields(fields)
 
 
@@ -99,6 +106,7 @@ def list_contributions(
             "Max": lambda r: r.novelty and r.novelty.max_distance,
             "Uncovered": lambda r: r.novelty and f"{r.novelty.uncovered_fraction:.1%}",
             "Retracted": lambda r: r.retraction is not None,
+            "Withdrawn": lambda r: len(r.withdrawn_vector_ids),
         },
         records[:limit],
     )
@@ -123,7 +131,7 @@ def trace_vector(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the contribution, station and time behind a bank row."""
+    """Show the contribution, station, approval batch, part and patch behind a bank row."""
     with open_client(config) as client:
         _print_record(client.trace_vector(part_type, vector_id), as_json)
 
@@ -244,6 +252,45 @@ def retract_contributions(
         print(f"\nRetracted {len(records)} contributions.")
     else:
         print("Every matching contribution is already retracted.")
+
+
+@application.command("withdraw")
+def withdraw_approval(
+    part_type: PartTypeArgument,
+    vector_id: Annotated[int, typer.Argument(min=0, help="Any bank row of the approved part.")],
+    reason: Annotated[str, typer.Option(help="Recorded in the ledger with your name.")],
+    yes: YesOption = False,
+    wait: Annotated[bool, typer.Option(help="Wait for the version without the rows.")] = True,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove the rows of one approval batch from all later versions. This cannot be undone."""
+    with open_client(config) as client:
+        found = client.find_approval(part_type, vector_id)
+        if not found.contributions:
+            raise NotFoundError(f"every contribution with the batch of {vector_id=} is retracted")
+        subject = f"{found.row_count} rows that station {found.station_id} sent"
+        if (approval := found.approval) is not None:
+            subject += f" from batch {approval.batch_id}"
+            subject += f" (part {approval.part_id!r})" if approval.part_id else ""
+        if not yes:
+            confirm_action(f"withdraw the {subject}")
+        result = client.withdraw_rows(
+            part_type, found.contributions, reason=reason, approval=approval
+        )
+        records = [client.get_contribution(part_type, key) for key in result.contribution_ids]
+        if wait:
+            records = _wait_until_retracted(client, records)
+    if approval is None:
+        print(
+            "note: the upload does not name its batches, so only this row is withdrawn. A Station "
+            "of release 0.4.0 withdraws the rest of the batch in its next sync.",
+            file=sys.stderr,
+        )
+    if as_json:
+        print_json(records)
+    else:
+        print(f"Withdrew {subject}, in {len(records)} contributions.")
 
 
 @application.command("unmatched")

@@ -41,6 +41,7 @@ def _print_orphans(orphans: Sequence[Orphan], as_json: bool) -> None:
             "Rows": lambda o: o.receipt and o.receipt.row_count,
             "Acknowledged": lambda o: o.receipt and format_time(o.receipt.acknowledged_at),
             "Retracted": lambda o: o.retraction and format_time(o.retraction.retracted_at),
+            "Withdrawn rows": lambda o: sum(len(w.row_indices) for w in o.withdrawals),
             "Nodes": lambda o: o.node_ids,
         },
         orphans,

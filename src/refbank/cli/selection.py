@@ -54,5 +54,5 @@ def confirm_action(action: str) -> None:
     """Return if the user at a terminal confirms `action`, which the caller has previewed."""
     if not sys.stdin.isatty():
         raise InvalidInputError(f"nothing was changed; pass --yes to {action}")
-    if not typer.confirm(f"\n{action.capitalize()}? This cannot be undone", err=True):
+    if not typer.confirm(f"\n{action[0].upper()}{action[1:]}? This cannot be undone", err=True):
         raise InvalidInputError("nothing was changed")

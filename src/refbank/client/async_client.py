@@ -16,6 +16,7 @@ from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
+from refbank.client.calls.withdrawals import WithdrawalCalls
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
 from refbank.replication.source import VersionSource
@@ -26,6 +27,7 @@ class AsyncClient(
     ReviewCalls,
     StationCalls,
     PartTypeCalls,
+    WithdrawalCalls,
     ScoringCalls,
     VersionCalls,
     OrphanCalls,

@@ -12,7 +12,7 @@ import msgspec
 
 from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import Member, Tombstone
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
@@ -29,23 +29,17 @@ from refbank.server.archive.entry_copies import (
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, decode_head, decode_tombstones
 from refbank.server.cluster.peers import Peers
-from refbank.server.ledger.tail import Entry, Tail, format_entry_keys
+from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_entry_time
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.metadata import Record
 
 
 def order_entries(old_entries: Sequence[Entry], copies: Iterable[Entry]) -> list[Entry]:
     """Return each entry once, contributions first. The old store's entries keep their order."""
-
-    def get_time(entry: Entry) -> float:
-        return (
-            entry.retracted_at if isinstance(entry, Retraction) else entry.receipt.acknowledged_at
-        )
-
-    unique: dict[tuple[bool, str], Entry] = {}
-    for entry in [*old_entries, *sorted(copies, key=get_time)]:
+    unique: dict[tuple[str, str], Entry] = {}
+    for entry in [*old_entries, *sorted(copies, key=get_entry_time)]:
         unique.setdefault(get_entry_key(entry), entry)
-    return sorted(unique.values(), key=lambda entry: isinstance(entry, Retraction))
+    return sorted(unique.values(), key=lambda entry: not isinstance(entry, Contribution))
 
 
 def exclude_deleted_records(
@@ -137,7 +131,7 @@ class TailRecovery:
         kept: list[Entry] = []
         dropped: list[Entry] = []
         for entry in exclude_published(entries, history, archive.version):
-            if isinstance(entry, Retraction):
+            if not isinstance(entry, Contribution):
                 is_kept = entry.contribution_id in kept_ids or bool(
                     await archive.fetcher.read_locally(
                         history.get_contribution, entry.contribution_id

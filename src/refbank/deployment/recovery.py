@@ -26,7 +26,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.identity import format_cluster, get_cluster_id
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
@@ -69,6 +69,7 @@ class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
     versions: dict[str, int]  # the head of each part type
     has_old_store: bool  # False: the list of credentials and the held uploads are lost
     # Unpublished entries, by their contribution's ID. Dropped ones cannot be published.
+    # Withdrawals count as retractions.
     recovered_contribution_ids: list[str]
     recovered_retraction_ids: list[str]
     dropped_contribution_ids: list[str]
@@ -77,8 +78,8 @@ class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
     incomplete_part_types: list[str]  # a majority of the group is unread: more may be missing
 
 
-def _list_ids(entries: Iterable[Entry], entry_type: type[Entry]) -> list[str]:
-    return [get_contribution_id(entry) for entry in entries if isinstance(entry, entry_type)]
+def _list_ids(entries: Iterable[Entry], *entry_types: type[Entry]) -> list[str]:
+    return [get_contribution_id(entry) for entry in entries if isinstance(entry, entry_types)]
 
 
 class _Recovery:
@@ -272,9 +273,9 @@ class _Recovery:
             versions={name: head.version for name, head in self._catalog.heads.items()},
             has_old_store=keys.MEMBERS in old_records,
             recovered_contribution_ids=_list_ids(recovered, Contribution),
-            recovered_retraction_ids=_list_ids(recovered, Retraction),
+            recovered_retraction_ids=_list_ids(recovered, Retraction, Withdrawal),
             dropped_contribution_ids=_list_ids(tails.dropped, Contribution),
-            dropped_retraction_ids=_list_ids(tails.dropped, Retraction),
+            dropped_retraction_ids=_list_ids(tails.dropped, Retraction, Withdrawal),
             unread_node_ids=sorted(tails.unread_node_ids),
             incomplete_part_types=tails.incomplete_part_types,
         )

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,9 +10,11 @@ from blake3 import blake3
 from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.origins import MAX_ORIGINS_BYTES, Approval, RowOrigin
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
 LEDGER_FORMAT_VERSION = 1
+WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 
 
 def compute_contribution_id(part_type: str, station_id: str, digest: str) -> str:
@@ -31,6 +34,7 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     part_type_id: str | None = None
     skip_review: bool = False
     receipt_signature: Annotated[str, Meta(max_length=256)] | None = None
+    origins_bytes: Annotated[int, Meta(ge=1, le=MAX_ORIGINS_BYTES)] | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=False):
@@ -78,6 +82,24 @@ class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):
     retracted_at: float
 
 
+class Withdrawal(msgspec.Struct, frozen=True, kw_only=True, tag="withdrawal"):
+    """Excludes some rows of a contribution, as a retraction excludes all of them."""
+
+    contribution_id: str
+    row_indices: tuple[int, ...]  # ascending; add the entry's `first_vector_id` for vector IDs
+    approval: Approval | None = None
+    withdrawn_by: str
+    reason: str
+    withdrawn_at: float
+
+    @property
+    def withdrawal_id(self) -> str:
+        """Every repetition has the same ID."""
+        batch_id = self.approval.batch_id if self.approval else None
+        content = msgspec.json.encode((self.contribution_id, batch_id, self.row_indices))
+        return blake3(content).hexdigest(16)
+
+
 class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):
     """A retraction of an ID that the ledger lacks. It applies if the contribution is resent."""
 
@@ -102,12 +124,13 @@ class LedgerEntry(msgspec.Struct, frozen=True, kw_only=True):
     novelty: Novelty | None = None  # None if the bank was empty
 
 
-class LedgerChunk(msgspec.Struct, frozen=True, kw_only=True):
+class LedgerChunk(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What one version adds to the ledger; stored as JSON."""
 
     format_version: int
     entries: tuple[LedgerEntry, ...]
     retractions: tuple[Retraction, ...]
+    withdrawals: tuple[Withdrawal, ...] = ()
 
 
 class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -120,6 +143,25 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
     novelty: Novelty | None = None
     retraction: Retraction | None = None
     retracted_version: int | None = None  # first version without its vectors
+    withdrawals: tuple[Withdrawal, ...] = ()  # published or not
+    withdrawn_vector_ids: tuple[int, ...] = ()  # of the published withdrawals
+    withdrawn_version: int | None = None  # first version that has applied all `withdrawals`
+    origin: RowOrigin | None = None  # of the traced row, if the upload named it
 
     def get_event_version(self, event: Literal["published", "retracted"]) -> int | None:
-        return self.version if event == "published" else self.retracted_version
+        if event == "published":
+            return self.version
+        return self.retracted_version if self.retraction else self.withdrawn_version
+
+    def add_pending(
+        self, retraction: Retraction | None, withdrawals: Iterable[Withdrawal]
+    ) -> ContributionRecord:
+        """Return the record with entries of the tail, which it may already have."""
+        known_ids = {item.withdrawal_id for item in self.withdrawals}
+        new = [item for item in withdrawals if item.withdrawal_id not in known_ids]
+        return msgspec.structs.replace(
+            self,
+            retraction=self.retraction or retraction,
+            withdrawals=(*self.withdrawals, *new),
+            withdrawn_version=None if new else self.withdrawn_version,
+        )

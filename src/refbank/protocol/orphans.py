@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import msgspec
 
-from refbank.protocol.ledger import Receipt, Retraction
+from refbank.protocol.ledger import Receipt, Retraction, Withdrawal
 
 
 class Orphan(msgspec.Struct, frozen=True, kw_only=True):
@@ -15,6 +15,7 @@ class Orphan(msgspec.Struct, frozen=True, kw_only=True):
     receipt: Receipt | None
     retraction: Retraction | None
     node_ids: tuple[str, ...]  # the nodes that keep it
+    withdrawals: tuple[Withdrawal, ...] = ()  # likewise lost
 
 
 class OrphanRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

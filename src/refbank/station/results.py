@@ -68,13 +68,16 @@ class StationState:
     unsent_contribution_count: int
     used_disk_bytes: int
     quarantined_batch_ids: list[int]
+    withdrawn_batch_ids: list[int]
     # Unlike the calibration parts, so they stay at the station until `confirm_batch`.
     unconfirmed_batch_ids: list[int]
     unconfirmed_reasons: dict[int, str]  # by batch ID
     held_uploads: list[HeldUpload]
     rejected_contribution_ids: list[str]
-    # Acknowledged or held, and not retracted, although they hold quarantined patches.
+    # Acknowledged or held, and not retracted, although they hold quarantined patches, or near
+    # copies of a withdrawn batch.
     suspect_contribution_ids: list[str]
+    suspect_batch_ids: list[int]  # of those patches, as far as known; `withdraw_batch` removes one
     floor_version: int | None
     calibration: Calibration | None
     needs_recalibration: bool

@@ -16,6 +16,7 @@ from typing import IO, Self
 
 from numpy.typing import ArrayLike
 
+from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import (
     AuthenticationError,
@@ -29,6 +30,7 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import validate_name
+from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.stations import (
     MAX_REASON_LENGTH,
     MAX_REPORTED_ID_COUNT,
@@ -45,6 +47,7 @@ from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.contributions.untracked_contributions import is_id_shared
+from refbank.station.contributions.withdrawals import list_withdrawn_batches
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection import calibration_export
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
@@ -73,6 +76,7 @@ DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
 DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
 DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
 DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
+DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
 INSPECTION_TIMEOUT_SECONDS = 10.0
 _REPORT_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
@@ -349,20 +353,51 @@ class Station:
         self._binding.check_cluster(timeout_seconds)
         return self._fetch_dimension(timeout_seconds)
 
-    def add_approved_patches(self, patches: ArrayLike) -> int:
+    def add_approved_patches(self, patches: ArrayLike, *, part_id: str | None = None) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster.
 
         A batch with a part that is unlike the calibration parts, or one that is approved during a
-        shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared.
+        shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
+        bank trace to `part_id`.
         """
         self._check_open()
         model = parts.model if (parts := self._calibrator.parts) else None
-        return self._approvals.add_batch(patches, model, self._monitor.has_shift)
+        return self._approvals.add_batch(
+            patches, validate_part_id(part_id), model, self._monitor.has_shift
+        )
 
     def confirm_batch(self, batch_id: int) -> None:
         """Let the next sync share an unconfirmed batch, once a person has seen its images."""
         self._check_open()
         self._approvals.confirm_batch(batch_id)
+
+    def withdraw_batch(
+        self,
+        batch_id: int,
+        *,
+        reason: str = DEFAULT_WITHDRAWAL_REASON,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> list[str]:
+        """Remove one approval from the bank and from all later uploads, and nothing else.
+
+        Return the acknowledged contributions with its rows; `wait_until_retracted` accepts each.
+        Unsent near copies are quarantined, and sent ones are listed in
+        `get_state().suspect_batch_ids`. After UnavailableError, the next sync completes the call.
+        """
+        self._check_open()
+        batch_id = self._reference_set.check_batch_id(batch_id)
+        reason = create_message(RetractionRequest, reason=reason).reason
+        with self._sync_lock:
+            self._check_open()
+            try:
+                bank = self._get_sync_bank(timeout_seconds)
+                return self._synchronizer.withdraw_batch(bank, batch_id, reason)
+            finally:
+                self._reports.request_report()
+
+    def _get_sync_bank(self, timeout_seconds: float) -> PartTypeClient:
+        scorer = SyncScorer(self._paths, self._bank.client, self.part_type)
+        return dataclasses.replace(self._get_bank(timeout_seconds), scorer=scorer)
 
     def sync_contributions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -376,8 +411,7 @@ class Station:
         self._check_open()  # A forked child may have inherited the lock while it was held.
         with self._sync_lock:
             self._check_open()
-            scorer = SyncScorer(self._paths, self._bank.client, self.part_type)
-            bank = dataclasses.replace(self._get_bank(timeout_seconds), scorer=scorer)
+            bank = self._get_sync_bank(timeout_seconds)
             receipts = self._synchronizer.sync_contributions(bank, self._paths.get_local_manifest)
             properties = self._database.read_properties()
             if self._synchronizer.last_error is None:
@@ -578,6 +612,8 @@ class Station:
             choice, replica = self._paths.select_paths(), self._paths.get_status()
             unconfirmed = self._reference_set.list_unconfirmed_batches()
             rates, defects = self._outcomes.compute_rates(), self._known_defects.list_states()
+            withdrawn_ids = list_withdrawn_batches(self._database)
+            suspects = [entry for entry in entries if entry.is_suspect(quarantined_ids)]
             return StationState(
                 patch_count=patch_count,
                 waiting_patch_count=waiting_count,
@@ -586,7 +622,8 @@ class Station:
                     e.is_unsent() and not e.awaits_review() for e in entries
                 ),
                 used_disk_bytes=self._database.count_used_bytes(),
-                quarantined_batch_ids=quarantined_ids,
+                quarantined_batch_ids=[i for i in quarantined_ids if i not in withdrawn_ids],
+                withdrawn_batch_ids=list(withdrawn_ids),
                 unconfirmed_batch_ids=list(unconfirmed),
                 unconfirmed_reasons=unconfirmed,
                 held_uploads=[
@@ -603,11 +640,10 @@ class Station:
                     for entry in entries
                     if entry.review_state == "rejected"
                 ],
-                suspect_contribution_ids=[
-                    self._compute_contribution_id(entry)
-                    for entry in entries
-                    if entry.is_suspect(quarantined_ids)
-                ],
+                suspect_contribution_ids=list(map(self._compute_contribution_id, suspects)),
+                suspect_batch_ids=sorted(
+                    {i for entry in suspects for i in entry.list_suspect_batch_ids(quarantined_ids)}
+                ),
                 floor_version=None if floor is None else floor[0],
                 calibration=None if threshold is None else threshold.calibration,
                 needs_recalibration=self._needs_recalibration(),

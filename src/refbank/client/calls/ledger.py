@@ -35,6 +35,7 @@ from refbank.protocol.messages import (
     StationStatus,
 )
 from refbank.protocol.npy import encode_array
+from refbank.protocol.origins import MAX_ORIGINS_BYTES, Origins
 from refbank.protocol.part_type_ids import encode_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, format_batch_ids
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
@@ -88,6 +89,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         sequence: int,
         residual_radius: float = UNKNOWN_RESIDUAL_RADIUS,
         batch_ids: Sequence[int] = (),
+        origins: Origins | None = None,
         extractor_id: str | None = None,
         part_type_id: str | None = None,
         skip_review: bool = False,
@@ -97,7 +99,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         """Store a summary durably. A resend returns the original receipt.
 
         `residual_radius` bounds the distance from a withheld patch to `vectors` or the bank; pass 0
-        if nothing was withheld. A review names the approval batches `batch_ids`.
+        if nothing was withheld. A review names the approval batches `batch_ids`. With `origins`,
+        each row traces to its batch, part and patch; they are omitted above 16 MiB as JSON.
 
         Raises HeldForReviewError if screening finds the vectors suspicious or the station has a
         held upload, and ContributionRejectedError if an administrator has rejected them. Screening
@@ -117,8 +120,11 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         values = convert_to_array(vectors, "vectors")
         _check_contribution_size(values.shape)
         rows = convert_to_rows(values)
+        trailer = b"" if origins is None else msgspec.json.encode(origins)
+        if len(trailer) > min(MAX_ORIGINS_BYTES, MAX_CONTRIBUTION_BYTES - rows.nbytes):
+            trailer = b""
 
-        async def send_upload(sent_id: str) -> Receipt:
+        async def send_request(sent_id: str, trailer: bytes) -> Receipt:
             return await self._request_ledger(
                 part_type,
                 "POST",
@@ -127,11 +133,20 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 timeout_seconds,
                 query=msgspec.structs.asdict(query)
                 | {"part_type_id": encode_part_type_id(part_type, sent_id)}
-                | {"skip_review": "true" if skip_review else None},
+                | {"skip_review": "true" if skip_review else None}
+                | {"origins_bytes": len(trailer) or None},
                 headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
-                chunks=encode_array(rows),
+                chunks=[*encode_array(rows), *filter(None, [trailer])],
                 admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
             )
+
+        async def send_upload(sent_id: str) -> Receipt:
+            try:
+                return await send_request(sent_id, trailer)
+            except InvalidInputError as error:
+                if "origins_bytes" not in str(error):  # A node of release 0.3.0 does not know it.
+                    raise
+            return await send_request(sent_id, b"")
 
         known_ids = self._connection.part_type_ids
         assumed_id = part_type_id or known_ids.get(part_type, part_type)

@@ -51,6 +51,7 @@ from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.versions import VersionApi
+from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.keyring import Caller
 from refbank.server.metrics import record_request
@@ -187,6 +188,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ReviewApi,
         StationApi,
         HeadApi,
+        WithdrawalApi,
         VersionApi,
         PartTypeApi,
         AdministrationApi,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import time
 from typing import Annotated, Literal
 
@@ -11,7 +12,6 @@ from msgspec import Meta
 
 from refbank.errors import (
     AuthenticationError,
-    NotFoundError,
     OverloadedError,
     ReviewError,
 )
@@ -19,12 +19,12 @@ from refbank.protocol.ledger import ContributionQuery, Receipt, Retraction
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
     MAX_CONTRIBUTION_ROW_COUNT,
-    MAX_SEQUENCE,
     MAX_WAIT_SECONDS,
     validate_name,
 )
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, parse_batch_ids
 from refbank.scoring.scorer import check_extractor
@@ -60,10 +60,6 @@ class WaitQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)] = MAX_WAIT_SECONDS
 
 
-class VectorPath(msgspec.Struct, frozen=True):
-    vector_id: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
-
-
 class AdmissionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     row_count: Annotated[int, Meta(ge=1, le=MAX_CONTRIBUTION_BYTES)]
 
@@ -84,9 +80,6 @@ class ContributionApi:
             Endpoint("GET", PART_TYPE + "/admission", self.check_admission, CONTRIBUTORS, "group"),
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
             Endpoint("PUT", item + "/retraction", self.retract_contribution, CONTRIBUTORS, "group"),
-            Endpoint(
-                "GET", PART_TYPE + "/vectors/{vector_id}", self.trace_vector, EVERYONE, "group"
-            ),
             Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
             Endpoint("GET", PART_TYPE + "/stations", self.list_stations, READERS, "group"),
         ]
@@ -114,15 +107,21 @@ class ContributionApi:
         archive, ingest = await self._open_ledger(request)
         check_part_type_id(archive.part_type, query.part_type_id)
         check_extractor(archive.part_type, query.extractor_id)
+        body = await read_body(request, _MAX_BODY_BYTES)
+        array_bytes = max(len(body) - (query.origins_bytes or 0), 0)
         vectors = await convert_received_rows(
-            decode_array(await read_body(request, _MAX_BODY_BYTES)),
+            decode_array(body[:array_bytes]),
             archive.part_type.dimension,
             request[RESERVATION_KEY],
             name="vectors",
             max_row_count=MAX_CONTRIBUTION_ROW_COUNT,
         )
+        origins = None
+        if query.origins_bytes and await self._node.feature_level.has_upgraded_members():
+            origins = await asyncio.to_thread(decode_origins, body[array_bytes:], len(vectors))
         try:
-            return create_json_response(await ingest.submit_contribution(query, vectors, batch_ids))
+            receipt = await ingest.submit_contribution(query, vectors, batch_ids, origins)
+            return create_json_response(receipt)
         except ReviewError:
             upload_key = (credential.credential_id, archive.name, len(vectors))
             self._resend_delays.record_refusal(upload_key, time.monotonic())
@@ -152,6 +151,8 @@ class ContributionApi:
             record = await archive.fetcher.read_locally(
                 archive.store.history.get_contribution, contribution_id
             )
+            if record is not None and record.withdrawals and record.retraction is None:
+                record = await ingest.read_contribution(contribution_id)  # More may be pending.
             if record is not None and record.get_event_version(query.wait_until) is not None:
                 return create_json_response(record)
             await archive.version_changed.wait_after(count, deadline - time.monotonic())
@@ -184,20 +185,6 @@ class ContributionApi:
     async def list_unmatched_retractions(self, request: web.Request) -> web.Response:
         _, ingest = await self._open_ledger(request)
         return create_json_response(await ingest.list_unmatched_retractions())
-
-    async def trace_vector(self, request: web.Request) -> web.Response:
-        vector_id = parse_parameters(request.match_info, VectorPath).vector_id
-        archive, _ = await self._open_ledger(request)
-        await archive.catch_up(self._node.catalog.heads.get(archive.name))
-        record = await archive.fetcher.read_locally(archive.store.history.trace_vector, vector_id)
-        if record is None:
-            await archive.read_head()
-            record = await archive.fetcher.read_locally(
-                archive.store.history.trace_vector, vector_id
-            )
-        if record is None:
-            raise NotFoundError(f"part_type={archive.name!r} has no vector_id={vector_id}")
-        return create_json_response(record)
 
     async def list_stations(self, request: web.Request) -> web.Response:
         archive, _ = await self._open_ledger(request)

@@ -13,7 +13,7 @@ import msgspec
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
@@ -51,7 +51,7 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     digests: list[str]
     source_id: str
     head_version: int  # the head that the writer's transaction is conditional on; 0 for none
-    entries: list[Contribution | Retraction] = []  # committed to the tail; see entry_copies.py
+    entries: list[Entry] = []  # committed to the tail; see entry_copies.py
     part_type_id: str | None = None
 
 

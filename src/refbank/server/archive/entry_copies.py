@@ -18,7 +18,7 @@ import msgspec
 from refbank.banks.history import History
 from refbank.banks.store import PartTypeStore, read_ledger_chunk
 from refbank.formats import decode_record
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.limits import validate_name
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
@@ -33,6 +33,7 @@ from refbank.system.files import (
 ENTRY_COPY_FORMAT_VERSION = 1
 ENTRY_COPIES_PATH = "/internal/entry-copies"
 PART_TYPES_DIRECTORY_NAME = "part-types"
+_KINDS = ("contribution", "retraction", "withdrawal")
 
 EntriesByPartType = dict[str, list[Entry]]
 
@@ -41,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
-    entry: Contribution | Retraction
+    entry: Contribution | Retraction | Withdrawal
 
 
 class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,9 +52,12 @@ class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
     initialized_names: set[str] = set()  # see EntryCopies.mark_initialized
 
 
-def get_entry_key(entry: Entry) -> tuple[bool, str]:
-    """Return whether `entry` is a retraction, and its contribution's ID."""
-    return isinstance(entry, Retraction), get_contribution_id(entry)
+def get_entry_key(entry: Entry) -> tuple[str, str]:
+    """Return the kind of `entry`, and its ID among those of that kind."""
+    if isinstance(entry, Withdrawal):
+        return "withdrawal", entry.withdrawal_id
+    kind = "retraction" if isinstance(entry, Retraction) else "contribution"
+    return kind, get_contribution_id(entry)
 
 
 def exclude_published(entries: Sequence[Entry], history: History, max_version: int) -> list[Entry]:
@@ -62,6 +66,8 @@ def exclude_published(entries: Sequence[Entry], history: History, max_version: i
     table = history.get_table()
 
     def is_published(entry: Entry, index: int) -> bool:
+        if isinstance(entry, Withdrawal):
+            return 0 < history.get_withdrawal_version(entry) <= max_version
         column = "retracted_version" if isinstance(entry, Retraction) else "version"
         return index >= 0 and bool(0 < table[column][index] <= max_version)
 
@@ -87,9 +93,8 @@ class EntryCopies:
             write_file_atomically(self.marker_path, b"")
 
     def _get_path(self, entry: Entry) -> Path:
-        is_retraction, contribution_id = get_entry_key(entry)
-        name = validate_name(contribution_id, "contribution_id")
-        return self.directory / f"{name}.{'retraction' if is_retraction else 'contribution'}"
+        kind, identifier = get_entry_key(entry)
+        return self.directory / f"{validate_name(identifier, 'contribution_id')}.{kind}"
 
     def write_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a copy of each entry is durable."""
@@ -111,11 +116,13 @@ class EntryCopies:
             except MissingBlobError as error:
                 logger.warning("cannot keep the entries of version=%d: %s", item.version, error)
                 continue
-            self.write_entries([*(e.contribution for e in chunk.entries), *chunk.retractions])
+            self.write_entries(
+                [*chunk.retractions, *chunk.withdrawals, *(e.contribution for e in chunk.entries)]
+            )
 
     def list_entries(self) -> list[Entry]:
         """Return the entries of all intact copies."""
-        paths = [*self.directory.glob("*.contribution"), *self.directory.glob("*.retraction")]
+        paths = [path for kind in _KINDS for path in self.directory.glob(f"*.{kind}")]
         return [
             decode_record(content, _EntryCopy, ENTRY_COPY_FORMAT_VERSION, str(path)).entry
             for path in sorted(paths)

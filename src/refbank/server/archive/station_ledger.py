@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import msgspec
 
-from refbank.protocol.ledger import Contribution, ContributionRecord, Retraction
+from refbank.protocol.ledger import Contribution, ContributionRecord
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.tail import Tail
 
 
 async def read_station_changes(
@@ -18,25 +19,25 @@ async def read_station_changes(
     name = archive.name
     sequence_prefix = keys.format_sequence_key(name, station_id, 0).removesuffix("0")
     retraction_prefix = keys.format_retraction_key(name, "")
-    seen = await coordinator.transact(reads=[keys.HEADS + name, sequence_prefix, retraction_prefix])
+    prefixes = [sequence_prefix, retraction_prefix, keys.format_withdrawal_prefix(name)]
+    seen = await coordinator.transact(reads=[keys.HEADS + name, *prefixes])
     await archive.catch_up(decode_head(seen.records, name))
     records: dict[str, ContributionRecord] = {}
-    retractions: dict[str, Retraction] = {}
+    tail = Tail.decode(seen.records, name)
+    retractions = {item.contribution_id: item for item in tail.retractions}
+    changed_ids = [*retractions, *(item.contribution_id for item in tail.withdrawals)]
     for key, stored in seen.records.items():
-        if key.startswith(retraction_prefix):
-            retraction = msgspec.json.decode(stored.value, type=Retraction)
-            retractions[retraction.contribution_id] = retraction
-        elif key.startswith(sequence_prefix):
+        if key.startswith(sequence_prefix):
             entry = msgspec.json.decode(stored.value, type=Contribution)
             records[entry.receipt.contribution_id] = ContributionRecord(
                 receipt=entry.receipt, residual_radius=entry.residual_radius
             )
     # The history may be ahead of `seen`, and its records are then the newer ones.
     for record in await archive.fetcher.read_locally(
-        archive.store.history.list_station_changes, station_id, after_version, list(retractions)
+        archive.store.history.list_station_changes, station_id, after_version, changed_ids
     ):
         records[record.receipt.contribution_id] = record
     return [
-        msgspec.structs.replace(record, retraction=record.retraction or retractions.get(key))
+        record.add_pending(retractions.get(key), tail.list_withdrawals(key))
         for key, record in records.items()
     ]

@@ -27,7 +27,7 @@ Position = tuple[int, int]  # (epoch, revision)
 
 CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
-FEATURE_LEVEL = 1  # 1: part types are resized, retired and deleted
+FEATURE_LEVEL = 1  # 1: part types are resized, retired and deleted; rows are withdrawn
 
 logger = logging.getLogger(__name__)
 

@@ -36,6 +36,10 @@ class FeatureLevel:
                     {keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL},
                 )
 
+    async def has_upgraded_members(self) -> bool:
+        await self.record_level()
+        return not self._list_outdated_ids()
+
     async def require_upgraded_members(self, action: str) -> None:
         await self.record_level()
         if outdated_ids := self._list_outdated_ids():

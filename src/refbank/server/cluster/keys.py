@@ -42,7 +42,7 @@ INFLUENCES = "reviews/influences/"  # what screening remembers of a station
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
     named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
-    reviews = [f"{REVIEWS}{kind}/" for kind in ("rejected", "sequences", "quotas")]
+    reviews = [f"{REVIEWS}{kind}/" for kind in ("rejected", "sequences", "quotas", "withdrawals")]
     nested = (TAILS, HELD_UPLOADS, INFLUENCES, UNMATCHED_RETRACTIONS, *reviews)
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
@@ -61,6 +61,15 @@ def format_contribution_key(part_type: str, contribution_id: str) -> str:
 
 def format_retraction_key(part_type: str, contribution_id: str) -> str:
     return f"{format_entry_prefix(part_type)}retraction/{contribution_id}"
+
+
+def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None) -> str:
+    prefix = f"{format_entry_prefix(part_type)}withdrawal/"
+    return prefix if contribution_id is None else f"{prefix}{contribution_id}/"
+
+
+def format_deferred_withdrawals_key(part_type: str, contribution_id: str) -> str:
+    return f"{REVIEWS}withdrawals/{part_type}/{contribution_id}"
 
 
 def format_unmatched_key(part_type: str, contribution_id: str) -> str:

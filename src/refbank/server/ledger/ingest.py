@@ -25,6 +25,7 @@ from refbank.protocol.ledger import (
     UnmatchedRetraction,
     compute_contribution_id,
 )
+from refbank.protocol.origins import Origins
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
@@ -41,7 +42,7 @@ from refbank.server.ledger.ingest_decision import (
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
 from refbank.server.ledger.rollbacks import refuse_after_rollback
-from refbank.server.ledger.tail import ENTRY_DECODER, Entry, format_entry_keys
+from refbank.server.ledger.tail import ENTRY_DECODER, Entry, Tail, format_entry_keys
 from refbank.server.ledger.unmatched_retractions import (
     decode_unmatched_retractions,
     find_unmatched_retraction,
@@ -76,6 +77,7 @@ def _list_review_keys(upload: Upload) -> list[str]:
     return [
         *held_uploads.list_review_keys(upload.part_type, upload.contribution_id),
         keys.format_reservation_key(upload.part_type, upload.station_id, upload.sequence),
+        keys.format_deferred_withdrawals_key(upload.part_type, upload.contribution_id),
         keys.format_quota_key(upload.part_type, upload.station_id),  # written by each hold
     ]
 
@@ -190,13 +192,20 @@ class Ingest:
         )
         entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
         retraction = find_unmatched_retraction(seen.records, self._name, upload.contribution_id)
-        entries: list[Entry] = [entry] if retraction is None else [retraction, entry]
+        withdrawals = held_uploads.decode_deferred_withdrawals(
+            seen.records, self._name, upload.contribution_id
+        )
+        # In this order, no node keeps a copy of the contribution alone.
+        entries: list[Entry] = [*filter(None, [retraction]), *withdrawals, entry]
         unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
+        deletes = held_uploads.list_held_keys(held.review) if held else []
+        if withdrawals:
+            deletes.append(keys.format_deferred_withdrawals_key(self._name, upload.contribution_id))
         if not await self.append_to_tail(
             seen,
             {k: msgspec.json.encode(e) for e in entries for k in format_entry_keys(self._name, e)},
             [*reset_keys, unmatched_key, *_list_review_keys(upload)],
-            held_uploads.list_held_keys(held.review) if held else (),
+            deletes,
             encode_approval(upload) if upload.is_approved else None,
         ):
             return None
@@ -237,12 +246,18 @@ class Ingest:
                     archive, upload.station_id, upload.contribution_id, vectors
                 )
             if blob is None or blob not in archive.store.blobs:
-                blob = await asyncio.to_thread(archive.store.write_contribution, vectors)
+                blob = await asyncio.to_thread(
+                    archive.store.write_contribution, vectors, upload.origins
+                )
             if receipt := await self._acknowledge_upload(seen, upload, blob):
                 return receipt
 
     async def submit_contribution(
-        self, query: ContributionQuery, vectors: Vectors, batch_ids: tuple[int, ...] = ()
+        self,
+        query: ContributionQuery,
+        vectors: Vectors,
+        batch_ids: tuple[int, ...] = (),
+        origins: Origins | None = None,
     ) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
         digest = await asyncio.to_thread(compute_vectors_digest, vectors)
@@ -261,12 +276,33 @@ class Ingest:
             row_count=len(vectors),
             residual_radius=query.residual_radius,
             batch_ids=batch_ids,
+            origins=origins,
             is_approved=query.skip_review,
             signature=signature,
         )
         return await self.ingest_upload(upload, vectors)
 
     # Lookups and retractions
+
+    async def find_record(
+        self, seen: TransactionResult, contribution_id: str
+    ) -> ContributionRecord | None:
+        """`seen` must cover the contribution's tail keys."""
+        entry_key = keys.format_contribution_key(self._name, contribution_id)
+        record = await self._archive.fetcher.read_locally(
+            self._history.get_contribution, contribution_id
+        )
+        if record is None and entry_key in seen.records:
+            entry = msgspec.json.decode(seen.records[entry_key].value, type=Contribution)
+            record = ContributionRecord(
+                receipt=entry.receipt, residual_radius=entry.residual_radius
+            )
+        own_records = {k: r for k, r in seen.records.items() if f"/{contribution_id}" in k}
+        tail = Tail.decode(own_records, self._name)
+        retraction = next(
+            (r for r in tail.retractions if r.contribution_id == contribution_id), None
+        )
+        return record and record.add_pending(retraction, tail.list_withdrawals(contribution_id))
 
     async def read_state(
         self, contribution_id: str
@@ -279,26 +315,19 @@ class Ingest:
         retraction_key = keys.format_retraction_key(self._name, contribution_id)
         review_keys = held_uploads.list_review_keys(self._name, contribution_id)
         unmatched_key = keys.format_unmatched_key(self._name, contribution_id)
-        seen = await self.read_ledger(
-            [entry_key, retraction_key, unmatched_key, keys.FIRST_VERSION, *review_keys]
-        )
-        record = await self._archive.fetcher.read_locally(
-            self._history.get_contribution, contribution_id
-        )
-        if record is None and entry_key in seen.records:
-            entry = msgspec.json.decode(seen.records[entry_key].value, type=Contribution)
-            record = ContributionRecord(
-                receipt=entry.receipt, residual_radius=entry.residual_radius
-            )
+        tail_keys = [
+            entry_key,
+            retraction_key,
+            keys.format_withdrawal_prefix(self._name, contribution_id),
+        ]
+        seen = await self.read_ledger([*tail_keys, unmatched_key, keys.FIRST_VERSION, *review_keys])
+        record = await self.find_record(seen, contribution_id)
         held = held_uploads.find_review_entry(seen.records, self._name, contribution_id)
         if record is None and held is None:
             message = f"part_type={self._name!r} has no contribution_id={contribution_id!r}"
             if unmatched_key in seen.records:
                 message += "; its retraction is unmatched, and applies if it is resent"
             raise _UnknownContributionError(message, seen)
-        if record is not None and record.retraction is None and retraction_key in seen.records:
-            retraction = msgspec.json.decode(seen.records[retraction_key].value, type=Retraction)
-            record = msgspec.structs.replace(record, retraction=retraction)
         return record, held, seen
 
     async def _read_record(

@@ -23,6 +23,7 @@ from refbank.errors import (
 )
 from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
+from refbank.protocol.origins import Origins
 from refbank.protocol.reviews import HeldContribution
 
 # A station's quota holds four days of hourly syncs, or one upload of the largest size.
@@ -41,6 +42,7 @@ class Upload:
     row_count: int
     residual_radius: float
     batch_ids: tuple[int, ...] = ()
+    origins: Origins | None = None
     is_approved: bool = False  # by an administrator
     signature: str | None = None  # verified, from its receipt before a restore
 

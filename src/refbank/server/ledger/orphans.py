@@ -11,7 +11,7 @@ import msgspec
 
 from refbank.banks.contributions import read_contribution
 from refbank.errors import ConflictError, NotFoundError
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.server.admission.backlog import Backlog
@@ -39,6 +39,7 @@ class OrphanEntries:
     contribution_id: str
     contribution: Contribution | None = None
     retraction: Retraction | None = None
+    withdrawals: dict[str, Withdrawal] = field(default_factory=dict)  # by withdrawal ID
     node_ids: set[str] = field(default_factory=set)
 
     def create_message(self) -> Orphan:
@@ -47,6 +48,7 @@ class OrphanEntries:
             contribution_id=self.contribution_id,
             receipt=self.contribution.receipt if self.contribution else None,
             retraction=self.retraction,
+            withdrawals=tuple(self.withdrawals.values()),
             node_ids=tuple(sorted(self.node_ids)),
         )
 
@@ -62,6 +64,8 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
                 item.node_ids.add(node_id)
                 if isinstance(entry, Contribution):
                     item.contribution = item.contribution or entry
+                elif isinstance(entry, Withdrawal):
+                    item.withdrawals.setdefault(entry.withdrawal_id, entry)
                 else:
                     item.retraction = item.retraction or entry
     return sorted(
@@ -200,23 +204,28 @@ class Orphans:
         retraction_key = keys.format_retraction_key(name, contribution_id)
         sequence_keys = format_entry_keys(name, item.contribution)[1:] if item.contribution else []
         unmatched_key = keys.format_unmatched_key(name, contribution_id)
-        seen = await ingest.read_ledger([entry_key, retraction_key, unmatched_key, *sequence_keys])
-        record = await archive.fetcher.read_locally(
-            archive.store.history.get_contribution, contribution_id
-        )
+        tail_keys = [
+            entry_key,
+            retraction_key,
+            keys.format_withdrawal_prefix(name, contribution_id),
+        ]
+        seen = await ingest.read_ledger([*tail_keys, unmatched_key, *sequence_keys])
+        record = await ingest.find_record(seen, contribution_id)
         entries: list[Entry] = []
         reset_keys: list[str] = []
-        if record is None and entry_key not in seen.records:
+        if record is None:
             if item.contribution is None:
                 raise ConflictError("is a retraction of a contribution that the ledger lacks")
             entries.append(item.contribution)
             reset_keys = await archive.replicate_blobs(
                 [item.contribution.blob], archive.version, wait_for_all=False
             )
-        is_retracted = retraction_key in seen.records or (record and record.retraction)
+        is_retracted = record is not None and record.retraction is not None
         unmatched = find_unmatched_retraction(seen.records, name, contribution_id)
         if (retraction := item.retraction or unmatched) is not None and not is_retracted:
             entries.insert(0, retraction)
+        recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
+        entries[:0] = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
         if not entries:
             return True
         # The station may since have used the sequence for other vectors, which keep its key.

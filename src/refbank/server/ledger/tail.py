@@ -7,11 +7,11 @@ from dataclasses import dataclass
 
 import msgspec
 
-from refbank.protocol.ledger import Contribution, Retraction
+from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
-Entry = Contribution | Retraction
+Entry = Contribution | Retraction | Withdrawal
 ENTRY_DECODER: msgspec.json.Decoder[Entry] = msgspec.json.Decoder(Entry)
 
 
@@ -19,10 +19,19 @@ def get_contribution_id(entry: Entry) -> str:
     return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
 
 
+def get_entry_time(entry: Entry) -> float:
+    if isinstance(entry, Contribution):
+        return entry.receipt.acknowledged_at
+    return entry.retracted_at if isinstance(entry, Retraction) else entry.withdrawn_at
+
+
 def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
     """Return the tail keys whose value is `entry`: its own, then that of its sequence."""
     if isinstance(entry, Retraction):
         return [keys.format_retraction_key(part_type, entry.contribution_id)]
+    if isinstance(entry, Withdrawal):
+        prefix = keys.format_withdrawal_prefix(part_type, entry.contribution_id)
+        return [prefix + entry.withdrawal_id]
     receipt = entry.receipt
     return [
         keys.format_contribution_key(part_type, receipt.contribution_id),
@@ -36,6 +45,7 @@ class Tail:
 
     contributions: tuple[Contribution, ...] = ()
     retractions: tuple[Retraction, ...] = ()
+    withdrawals: tuple[Withdrawal, ...] = ()
 
     @classmethod
     def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
@@ -47,6 +57,7 @@ class Tail:
         return cls(
             tuple(entry for entry in entries if isinstance(entry, Contribution)),
             tuple(entry for entry in entries if isinstance(entry, Retraction)),
+            tuple(entry for entry in entries if isinstance(entry, Withdrawal)),
         )
 
     @property
@@ -55,11 +66,18 @@ class Tail:
 
     @property
     def oldest_entry_at(self) -> float | None:
-        times = [entry.receipt.acknowledged_at for entry in self.contributions[:1]]
-        return min(times + [entry.retracted_at for entry in self.retractions[:1]], default=None)
+        oldest: list[Entry] = [
+            *self.contributions[:1],
+            *self.retractions[:1],
+            *self.withdrawals[:1],
+        ]
+        return min(map(get_entry_time, oldest), default=None)
 
     def list_entries(self) -> list[Entry]:
-        return [*self.contributions, *self.retractions]
+        return [*self.contributions, *self.retractions, *self.withdrawals]
+
+    def list_withdrawals(self, contribution_id: str) -> list[Withdrawal]:
+        return [item for item in self.withdrawals if item.contribution_id == contribution_id]
 
     @property
     def retracted_ids(self) -> set[str]:
@@ -72,4 +90,5 @@ class Tail:
         return Tail(
             self.contributions[len(earlier.contributions) :],
             self.retractions[len(earlier.retractions) :],
+            self.withdrawals[len(earlier.withdrawals) :],
         )

@@ -237,6 +237,7 @@ class Publication:
                 task_outputs,
                 time.time(),
                 services.thread_count,
+                withdrawals=new.withdrawals,
                 recompute=recompute,
                 compaction=self.compaction,
                 may_compact=may_compact,
@@ -259,7 +260,7 @@ class Publication:
 
     def _find_retracted_version(self) -> int:
         """Return the newest version that applies a retraction, the draft included."""
-        if self._merged.retractions:
+        if self._merged.retractions or self._merged.withdrawals:
             return self._version
         if self._head is not None and self._head.retracted_version is not None:
             return self._head.retracted_version

@@ -81,7 +81,7 @@ class HeldUploadWriter:
         spare_bytes = await asyncio.to_thread(measure_spare_bytes, blobs.directory)
         check_quota(review, held, self._archive.part_type.dimension, spare_bytes)
         blob = await asyncio.to_thread(
-            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors
+            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors, upload.origins
         )
         reset_keys = await self._replicate_blob(seen, blob)
         checked_keys = [keys.HEADS + self._name, *checked_keys, *reset_keys]

@@ -11,7 +11,10 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from refbank.banks.segments import read_segment, write_segment
+from refbank.banks.origins import encode_trailer, split_trailer
+from refbank.banks.segments import decode_segment, encode_segment
+from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.origins import Origins
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.cluster import keys
 from refbank.storage.blobs import BlobStore
@@ -60,14 +63,25 @@ def decode_held_entries(records: Mapping[str, Record], part_type: str) -> list[H
     return [msgspec.json.decode(value, type=HeldEntry) for _, value in ordered]
 
 
+def decode_deferred_withdrawals(
+    records: Mapping[str, Record], part_type: str, contribution_id: str
+) -> list[Withdrawal]:
+    """Return the withdrawals that were recorded while the upload was held."""
+    record = records.get(keys.format_deferred_withdrawals_key(part_type, contribution_id))
+    return msgspec.json.decode(record.value, type=list[Withdrawal]) if record else []
+
+
 def list_held_blobs(records: Mapping[str, Record], part_type: str) -> list[str]:
     return [entry.blob for entry in decode_held_entries(records, part_type)]
 
 
-def write_held_blob(blobs: BlobStore, contribution_id: str, vectors: Vectors) -> str:
+def write_held_blob(
+    blobs: BlobStore, contribution_id: str, vectors: Vectors, origins: Origins | None = None
+) -> str:
     identifier = np.frombuffer(contribution_id.encode(), np.uint8)
-    return write_segment(blobs, _HELD_KIND, contribution_id=identifier, vectors=vectors)
+    segment = encode_segment(_HELD_KIND, {"contribution_id": identifier, "vectors": vectors})
+    return blobs.write([*segment, encode_trailer(origins)])
 
 
 def read_held_blob(blobs: BlobStore, digest: str) -> Vectors:
-    return read_segment(blobs, digest, _HELD_KIND)["vectors"]
+    return decode_segment(split_trailer(blobs.read(digest))[0], _HELD_KIND)["vectors"]

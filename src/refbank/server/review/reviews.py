@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import logging
 import math
 from collections import defaultdict
@@ -9,6 +10,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from refbank.banks.origins import read_origins
 from refbank.errors import ConflictError, ContributionRejectedError, NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt
@@ -91,7 +93,9 @@ class Reviews:
             ContributionRecord(
                 receipt=entry.receipt,
                 residual_radius=entry.residual_radius,
-                retraction=retractions.get(entry.receipt.contribution_id),
+            ).add_pending(
+                retractions.get(entry.receipt.contribution_id),
+                tail.list_withdrawals(entry.receipt.contribution_id),
             )
             for entry in tail.contributions
         ]
@@ -142,6 +146,10 @@ class Reviews:
                 vectors = await archive.fetcher.read_locally(
                     held_uploads.read_held_blob, archive.store.blobs, state.blob
                 )
+                origins = await archive.fetcher.read_locally(
+                    read_origins, archive.store.blobs, state.blob
+                )
+                upload = dataclasses.replace(upload, origins=origins)
                 receipt = await self._ingest.ingest_upload(upload, vectors)
             except ContributionRejectedError:
                 continue
@@ -185,7 +193,10 @@ class Reviews:
                 result = await self._coordinator.transact(
                     conditions={key: seen.get_revision(key) for key in checked_keys},
                     puts={rejected_key: msgspec.json.encode(state)},
-                    deletes=[held_key],
+                    deletes=[
+                        held_key,
+                        keys.format_deferred_withdrawals_key(self._name, contribution_id),
+                    ],
                 )
                 if not result.succeeded:
                     continue

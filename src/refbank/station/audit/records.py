@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.origins import MAX_PART_ID_LENGTH
 from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
 
-MAX_PART_ID_LENGTH = 256
 _MAX_REASON_LENGTH = 1000
 
 

@@ -40,7 +40,9 @@ class Approvals:
         self._window: tuple[PartModel, ShiftWindow] | None = None
         self._window_batch_ids: deque[int] = deque(maxlen=WINDOW_PART_COUNT)  # newest first
 
-    def add_batch(self, patches: ArrayLike, model: PartModel | None, has_shift: bool) -> int:
+    def add_batch(
+        self, patches: ArrayLike, part_id: str | None, model: PartModel | None, has_shift: bool
+    ) -> int:
         """`model` is None without a calibration. `has_shift` is that of the inspected parts."""
         array = convert_to_array(patches, "patches")
         with self._database.open_transaction():
@@ -49,7 +51,7 @@ class Approvals:
                 properties.dimension = rows.shape[1]
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
-            batch_id = self._reference_set.add_batch(rows)
+            batch_id = self._reference_set.add_batch(rows, part_id)
             reasons = {} if model is None else self._check_parts(batch_id, rows, array.shape, model)
             if has_shift:
                 reasons.setdefault(batch_id, _SHIFT_REASON)

@@ -19,7 +19,7 @@ from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 3
+STATION_FORMAT_VERSION = 4
 DATABASE_FILE_NAME = "station.sqlite"
 _BUSY_TIMEOUT_SECONDS = 60.0
 
@@ -59,8 +59,18 @@ CREATE VIEW unconfirmed_batches AS
 PRAGMA user_version = 3;
 COMMIT;
 """
+_FOURTH_SCHEMA = """
+BEGIN;
+CREATE TABLE approvals (
+    batch_id INTEGER PRIMARY KEY, first_array_id INTEGER NOT NULL, approved_at REAL NOT NULL,
+    part_id TEXT);
+CREATE TABLE withdrawals (
+    batch_id INTEGER PRIMARY KEY, reason TEXT NOT NULL, has_marked_copies INTEGER NOT NULL);
+PRAGMA user_version = 4;
+COMMIT;
+"""
 # By the format version that each starts from.
-_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA)
+_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA)
 
 logger = logging.getLogger(__name__)
 

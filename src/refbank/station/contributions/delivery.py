@@ -24,11 +24,13 @@ from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.quarantine import Neighborhood, Quarantine, measure_novelties
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.retractions import RetractionLog, repeat_retraction
+from refbank.station.contributions.row_origins import create_origins
 from refbank.station.contributions.summary import POOL_BYTES
 from refbank.station.contributions.untracked_contributions import (
     ForeignContribution,
     ForeignContributions,
 )
+from refbank.station.contributions.withdrawals import BatchWithdrawals
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -52,6 +54,7 @@ class Delivery:
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._outbox, self._now = Outbox(database), now
         self._quarantine = Quarantine(reference_set, self._outbox)
+        self.withdrawals = BatchWithdrawals(database, reference_set, bank)
         self._foreign = ForeignContributions(database, reference_set.last_batch_id_at_open)
         self._station_id = database.read_properties().station_id
         self._head_version = 0
@@ -74,6 +77,8 @@ class Delivery:
                 self._poll_review(entry)
             elif entry.receipt is not None and not entry.is_retracted:
                 self._prepare_resend(entry)
+        self.withdrawals.complete_withdrawals(records, self._retractions)
+        self.withdrawals.mark_near_copies()
 
     def _list_retracted_digests(self, entries: list[OutboxEntry]) -> set[str]:
         """A digest names one contribution in every restored cluster, whatever its receipt."""
@@ -108,6 +113,7 @@ class Delivery:
         for digest, contribution in self._foreign.list_contributions().items():
             if digest in foreign_digests and records[digest].retraction:
                 self._quarantine_foreign(contribution, records[digest])
+        self.withdrawals.adopt_withdrawals(records, self._retractions)
 
     def _store_receipt(self, entry: OutboxEntry, receipt: Receipt, version: int | None) -> None:
         if (entry.receipt, entry.version) == (receipt, version):
@@ -124,6 +130,7 @@ class Delivery:
         logger.warning("the cluster lacks the acknowledged sequence=%d", entry.sequence)
         with self._database.open_transaction():
             entry.receipt = entry.version = entry.listed_at = None
+            entry.withdrawn_batch_ids = []
             self._outbox.write_entry(entry)
             if entry.array_id is None:
                 rebuild_entry(self._database, self._reference_set, entry)
@@ -231,6 +238,7 @@ class Delivery:
 
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:
         bank = self._bank
+        origins = create_origins(self._reference_set, vectors, self._outbox.read_origins(entry))
         while True:
             try:
                 return bank.client.submit_contribution(
@@ -240,6 +248,7 @@ class Delivery:
                     sequence=entry.sequence,
                     residual_radius=entry.residual_radius,
                     batch_ids=entry.batch_ids,
+                    origins=origins,
                     extractor_id=bank.extractor_id,
                     part_type_id=bank.part_type_id,
                     receipt_signature=entry.receipt_signature,
@@ -281,5 +290,6 @@ class Delivery:
             # acknowledged before the summary was made, so this read shows it.
             changed = self._bank.list_changes(self._station_id, self._head_version)
             self._apply_records({item.receipt.digest: item for item in changed}, starts_sync=False)
+            self.withdrawals.mark_near_copies()
             if self._is_due(entry := self._outbox.read_entry(listed_entry.entry_id)):
                 self._send_entry(entry)

@@ -44,6 +44,8 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     review_reason: str | None = None
     has_quarantined_rows: bool = False  # besides those of quarantined batches
     superset_digests: list[str] = []  # of the entries that it replaces
+    withdrawn_batch_ids: list[int] = []  # whose rows the cluster has recorded as withdrawn
+    copy_batch_ids: list[int] = []  # whose rows in it resemble a withdrawn batch
 
     def is_unsent(self) -> bool:
         has_vectors = self.array_id is not None and not self.is_retracted
@@ -53,9 +55,11 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
         """Return whether the cluster has it, unretracted, although it holds quarantined patches."""
         if self.is_retracted or (self.receipt is None and self.review_state != "held"):
             return False
-        return self.has_quarantined_rows or not set(self.batch_ids).isdisjoint(
-            quarantined_batch_ids
-        )
+        return self.has_quarantined_rows or bool(self.list_suspect_batch_ids(quarantined_batch_ids))
+
+    def list_suspect_batch_ids(self, quarantined_batch_ids: Sequence[int]) -> set[int]:
+        batch_ids = set(self.batch_ids).intersection(quarantined_batch_ids)
+        return batch_ids.union(self.copy_batch_ids).difference(self.withdrawn_batch_ids)
 
     def awaits_review(self) -> bool:
         return self.review_state == "held" or (self.review_state is not None and self.is_unsent())
@@ -110,7 +114,7 @@ class Outbox:
         with self._database.open_transaction():
             vectors = self.read_vectors(entry, excluded_batch_ids)
             assert vectors is not None
-            origins = self._read_origins(entry)
+            origins = self.read_origins(entry)
             origins = origins[~np.isin(origins, [_QUARANTINED_ORIGIN, *excluded_batch_ids])]
             replacement = OutboxEntry(
                 entry_id=self._database.insert_row("outbox", None, b""),
@@ -139,7 +143,7 @@ class Outbox:
         statement = "UPDATE outbox SET encoded = ? WHERE entry_id = ?"
         self._database.run_query(statement, msgspec.json.encode(entry), entry.entry_id)
 
-    def _read_origins(self, entry: OutboxEntry) -> NDArray[np.int64]:
+    def read_origins(self, entry: OutboxEntry) -> NDArray[np.int64]:
         statement = "SELECT data FROM origins WHERE entry_id = ?"
         return np.frombuffer(self._database.run_query(statement, entry.entry_id)[0][0], "<i8")
 
@@ -151,16 +155,14 @@ class Outbox:
         """Return the rows that may be sent, or None if no readable row may."""
         if (vectors := self.read_all_vectors(entry)) is None:
             return None
-        is_included = ~np.isin(
-            self._read_origins(entry), [_QUARANTINED_ORIGIN, *excluded_batch_ids]
-        )
+        is_included = ~np.isin(self.read_origins(entry), [_QUARANTINED_ORIGIN, *excluded_batch_ids])
         return vectors[is_included] if is_included.any() else None
 
     def quarantine_rows(self, entry: OutboxEntry, is_quarantined: NDArray[np.bool_]) -> None:
         if not is_quarantined.any():
             return
         with self._database.open_transaction():
-            origins = np.where(is_quarantined, _QUARANTINED_ORIGIN, self._read_origins(entry))
+            origins = np.where(is_quarantined, _QUARANTINED_ORIGIN, self.read_origins(entry))
             statement = "UPDATE origins SET data = ? WHERE entry_id = ?"
             self._database.run_query(statement, origins.astype("<i8").tobytes(), entry.entry_id)
             entry.has_quarantined_rows = True

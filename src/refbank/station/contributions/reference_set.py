@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import time
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
+from refbank.protocol.origins import Approval
 from refbank.station.contributions.database import Database
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -58,7 +60,7 @@ class ReferenceSet:
         self._database, self._disk_budget_bytes = database, disk_budget_bytes
         self.last_batch_id_at_open = max(self.list_batch_ids(), default=0)
 
-    def add_batch(self, rows: NDArray[Any]) -> int:
+    def add_batch(self, rows: NDArray[Any], part_id: str | None = None) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
         row_bytes = 4 * rows.shape[1]
         segment_size = _SEGMENT_BYTES // row_bytes
@@ -86,7 +88,36 @@ class ReferenceSet:
                 array_id, count = self._database.write_vectors(vectors), len(vectors)
                 self._database.insert_row("segments", array_id, batch_id, count, count, None, 0)
                 self._database.insert_row("coverages", array_id, coverage.tobytes())
+                if start == 0:
+                    self._database.insert_row("approvals", batch_id, array_id, time.time(), part_id)
         return batch_id
+
+    def read_approval(self, batch_id: int) -> Approval:
+        """Only the ID is known of an evicted batch, and of one from release 0.3.0."""
+        statement = "SELECT approved_at, part_id FROM approvals WHERE batch_id = ?"
+        approved_at, part_id = next(
+            iter(self._database.run_query(statement, batch_id)), (None, None)
+        )
+        return Approval(batch_id=batch_id, approved_at=approved_at, part_id=part_id)
+
+    def find_first_patch_index(self, segment: Segment) -> int | None:
+        """Return the index in its batch of the segment's first patch."""
+        statement = "SELECT first_array_id FROM approvals WHERE batch_id = ?"
+        if not (rows := self._database.run_query(statement, segment.batch_id)):
+            return None
+        segment_size = _SEGMENT_BYTES // (4 * (self._database.read_properties().dimension or 1))
+        return int(segment.array_id - rows[0][0]) * segment_size
+
+    def check_batch_id(self, batch_id: object) -> int:
+        """Return an ID that `add_batch` has issued, also if the batch is evicted."""
+        if isinstance(batch_id, bool) or not isinstance(batch_id, int | np.integer):
+            raise InvalidInputError(
+                f"batch_id={batch_id!r:.80}; expected an integer from add_approved_patches"
+            )
+        statement = "SELECT total(seq) FROM sqlite_sequence WHERE name = 'batches'"
+        if not 1 <= batch_id <= self._database.run_query(statement)[0][0]:
+            raise NotFoundError(f"the station has approved no batch with batch_id={batch_id}")
+        return int(batch_id)
 
     def evict_segments(self, byte_count: int) -> bool:
         """Free `byte_count` bytes of the budget if possible, and return whether it was.
@@ -111,6 +142,9 @@ class ReferenceSet:
             database.run_query(
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
+            )
+            database.run_query(
+                "DELETE FROM approvals WHERE batch_id NOT IN (SELECT batch_id FROM batches)"
             )
             return database.count_used_bytes() <= limit_bytes
 
@@ -138,6 +172,12 @@ class ReferenceSet:
         """Return None if the segment is evicted or corrupt."""
         vectors = self._database.read_vectors(array_id)
         return None if vectors is None else vectors[row_indices]
+
+    def read_all_patches(self, batch_ids: Collection[int]) -> Iterator[tuple[Segment, Vectors]]:
+        """Yield the batches' readable segments with their patches, newest first."""
+        for segment in self.read_segments(reversed(self.list_array_ids(batch_ids))):
+            if (patches := self._database.read_vectors(segment.array_id)) is not None:
+                yield segment, patches
 
     def read_sent_patches(
         self, batch_ids: Collection[int]

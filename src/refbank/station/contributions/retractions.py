@@ -1,4 +1,4 @@
-"""The retractions of a station's own contributions, as of the newest version that it adopted.
+"""The retractions and withdrawals of a station's own rows, as of its newest adopted version.
 
 A sync may be an hour away, and holds the database's lock, so they have a file of their own.
 """
@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,8 @@ import msgspec
 from refbank.client.sync_client import Client
 from refbank.errors import AuthenticationError, NotFoundError
 from refbank.protocol.heads import HeadStatement
-from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.ledger import ContributionRecord, Withdrawal
+from refbank.protocol.withdrawals import RowSelection
 from refbank.station.state_files import read_state_file, write_state_file
 
 logger = logging.getLogger(__name__)
@@ -23,6 +25,7 @@ logger = logging.getLogger(__name__)
 class _State(msgspec.Struct, frozen=True, kw_only=True):
     version: int = 0  # the retractions of all versions up to this one are included
     digests: frozenset[str] = frozenset()  # A digest names a contribution in every restore.
+    withdrawals: dict[str, frozenset[Withdrawal]] = {}  # by digest
 
 
 def repeat_retraction(
@@ -44,6 +47,25 @@ def repeat_retraction(
     return result if isinstance(result, ContributionRecord) else record
 
 
+def repeat_withdrawals(
+    client: Client,
+    record: ContributionRecord,
+    withdrawals: Iterable[Withdrawal],
+    timeout_seconds: float,
+) -> None:
+    """Repeat those of `withdrawals` that a restore has removed from `record`."""
+    withdrawn_rows = {index for item in record.withdrawals for index in item.row_indices}
+    for item in withdrawals if record.retraction is None else ():
+        if not withdrawn_rows.issuperset(item.row_indices):
+            client.withdraw_rows(
+                record.receipt.part_type,
+                [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
+                reason=item.reason,
+                approval=item.approval,
+                timeout_seconds=timeout_seconds,
+            )
+
+
 class RetractionLog:
     """One thread at a time may change it, and any may read it."""
 
@@ -55,6 +77,10 @@ class RetractionLog:
     @property
     def digests(self) -> frozenset[str]:
         return self._state.digests
+
+    @property
+    def withdrawals(self) -> Mapping[str, frozenset[Withdrawal]]:
+        return self._state.withdrawals
 
     def _store_state(self, state: _State) -> None:
         self._state = state
@@ -85,11 +111,21 @@ class RetractionLog:
         if retracted_version > self._state.version:
             records = self._list_changes(self._state.version, timeout_seconds)
             digests = {record.receipt.digest for record in records if record.retraction}
-            self._store_state(_State(version=version, digests=self.digests | digests))
+            withdrawals = dict(self.withdrawals)
+            for record in (record for record in records if record.withdrawals):
+                known = withdrawals.get(record.receipt.digest, frozenset())
+                withdrawals[record.receipt.digest] = known.union(record.withdrawals)
+            self._store_state(
+                _State(version=version, digests=self.digests | digests, withdrawals=withdrawals)
+            )
 
     def repeat_retractions(self, timeout_seconds: float) -> None:
         """Call it after a restore or a recovery. The next version is then read in full."""
-        for record in self._list_changes(0, timeout_seconds) if self.digests else ():
+        for record in (
+            self._list_changes(0, timeout_seconds) if self.digests or self.withdrawals else ()
+        ):
             if record.retraction is None and record.receipt.digest in self.digests:
                 repeat_retraction(self._client, record, timeout_seconds)
-        self._store_state(_State(digests=self.digests))
+            withdrawals = self.withdrawals.get(record.receipt.digest, ())
+            repeat_withdrawals(self._client, record, withdrawals, timeout_seconds)
+        self._store_state(msgspec.structs.replace(self._state, version=0))

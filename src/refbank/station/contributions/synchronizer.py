@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.errors import ConflictError, OverloadedError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
@@ -27,6 +27,7 @@ from refbank.station.contributions.redundant_patches import (
 )
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
+from refbank.station.contributions.withdrawals import BatchWithdrawals
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Vectors
@@ -109,7 +110,25 @@ class Synchronizer:
         if self.last_error is None:
             with self._record_errors():
                 delivery.send_entries()
+        self.last_error = self.last_error or delivery.withdrawals.error
         return delivery.receipts
+
+    def withdraw_batch(self, bank: PartTypeClient, batch_id: int, reason: str) -> list[str]:
+        withdrawals = BatchWithdrawals(self._database, self._reference_set, bank)
+        withdrawals.record_batch(batch_id, reason)
+        contribution_ids = []
+        try:
+            if withdrawals.list_entries(batch_id):
+                self._binding.check_cluster(bank.timeout_seconds)
+                contribution_ids = withdrawals.withdraw_batch(batch_id)
+        except (UnavailableError, ConflictError) as error:  # The latter during an upgrade.
+            raise UnavailableError(
+                f"batch_id={batch_id} is withdrawn at the station, but its rows may stay in the "
+                f"bank until the next sync: {error}"
+            ) from error
+        with suppress(UnavailableError):  # The next sync does it before any upload.
+            withdrawals.mark_near_copies()
+        return contribution_ids
 
     def _filter_offline(
         self, bank: PartTypeClient, manifest: Manifest, array_ids: list[int]

@@ -99,6 +99,13 @@ class StationApi:
         await asyncio.to_thread(self.station.confirm_batch, query.batch_id)
         return messages.Done()
 
+    async def withdraw_batch(
+        self, _: web.Request, query: messages.WithdrawalQuery
+    ) -> messages.Withdrawal:
+        """Remove one approval batch from the bank and from all later uploads."""
+        options = msgspec.structs.asdict(query)
+        return messages.Withdrawal(await asyncio.to_thread(self.station.withdraw_batch, **options))
+
     async def calibrate_threshold(
         self, request: web.Request, query: messages.CalibrationQuery
     ) -> Calibration:
@@ -195,6 +202,7 @@ OPERATIONS = (
     Operation("GET", "/v1/verdicts", StationApi.list_verdicts),
     Operation("POST", "/v1/approve", StationApi.add_approved_patches, "patches"),
     Operation("POST", "/v1/batches/{batch_id}/confirm", StationApi.confirm_batch),
+    Operation("POST", "/v1/batches/{batch_id}/withdraw", StationApi.withdraw_batch),
     Operation("POST", "/v1/calibrate", StationApi.calibrate_threshold, "parts"),
     Operation("GET", "/v1/calibration", StationApi.export_calibration),
     Operation("PUT", "/v1/calibration", StationApi.import_calibration, "export"),

@@ -10,7 +10,7 @@ from msgspec import Meta
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.ledger import Receipt
 from refbank.station.service.bodies import ArrayQuery
-from refbank.station.station import INSPECTION_TIMEOUT_SECONDS
+from refbank.station.station import DEFAULT_WITHDRAWAL_REASON, INSPECTION_TIMEOUT_SECONDS
 
 Timeout = Annotated[float, Meta(ge=0, le=3600)]
 
@@ -38,6 +38,8 @@ class InspectionQuery(ArrayQuery, frozen=True, kw_only=True):
 class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
     """The parameters of `Station.add_approved_patches`."""
 
+    part_id: str | None = None
+
 
 class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):
     false_reject_rate: float = 0.01
@@ -62,6 +64,11 @@ class ImportQuery(TimeoutQuery, frozen=True, kw_only=True):
     allow_other_station: bool = False
 
 
+class WithdrawalQuery(TimeoutQuery, frozen=True, kw_only=True):
+    batch_id: int
+    reason: str = DEFAULT_WITHDRAWAL_REASON
+
+
 class AuditQuery(Query, frozen=True, kw_only=True):
     part_id: str | None = None
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
@@ -69,6 +76,10 @@ class AuditQuery(Query, frozen=True, kw_only=True):
 
 class Approval(msgspec.Struct, frozen=True):
     batch_id: int
+
+
+class Withdrawal(msgspec.Struct, frozen=True):
+    contribution_ids: list[str]  # that lose rows in the next version
 
 
 class SyncResult(msgspec.Struct, frozen=True):

@@ -101,6 +101,7 @@ class StationLoad:
         self._suspect_client = create_client()
         self._suspect_station = plant.open_station(self._suspect_client, "suspect")
         self._suspect_sequence = 0
+        self._withdrawing_station = plant.open_station(create_client(), "withdrawing")
 
     def sync_station(self, rng: np.random.Generator) -> None:
         self._plant.approve_patches(self._station, sample_batch(rng, 30))
@@ -130,6 +131,15 @@ class StationLoad:
                 reason="fault test",
                 timeout_seconds=CALL_TIMEOUT_SECONDS,
             )
+
+    def withdraw_batch(self, rng: np.random.Generator) -> None:
+        """Withdraw an approval, before or after its sync. Its rows then leave the bank."""
+        station, patches = self._withdrawing_station, sample_batch(rng, 4)
+        station.add_approved_patches(sample_batch(rng, 4))
+        batch_id = station.add_approved_patches(patches)
+        if rng.random() < 0.8:
+            station.sync_contributions(timeout_seconds=CALL_TIMEOUT_SECONDS)
+        station.withdraw_batch(batch_id, timeout_seconds=CALL_TIMEOUT_SECONDS)
 
     def inspect_part(self, rng: np.random.Generator) -> None:
         patches, started_at = sample_batch(rng, _PART_ROW_COUNT), time.monotonic()

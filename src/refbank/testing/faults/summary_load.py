@@ -13,6 +13,7 @@ import numpy as np
 
 from refbank.errors import ConflictError, HeldForReviewError, UnavailableError
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.withdrawals import RowSelection
 from refbank.testing.faults.part_types import PART_TYPES, SUMMARY_PART_TYPES, WorkloadPartType
 from refbank.testing.history import RecordingClient
 from refbank.vectors import Vectors
@@ -112,6 +113,18 @@ class SummaryLoad:
             self._client.retract_contribution(
                 receipt.part_type,
                 receipt.contribution_id,
+                reason="fault test",
+                timeout_seconds=CALL_TIMEOUT_SECONDS,
+            )
+            self._client.get_manifest(receipt.part_type, timeout_seconds=CALL_TIMEOUT_SECONDS)
+
+    def withdraw_rows(self, rng: np.random.Generator) -> None:
+        if candidates := self._acknowledged[-rng.choice([2, 1000]) :]:
+            _, receipt = candidates[rng.integers(len(candidates))]
+            indices = tuple(rng.integers(receipt.row_count, size=rng.integers(1, 10)).tolist())
+            self._client.withdraw_rows(
+                receipt.part_type,
+                [RowSelection(contribution_id=receipt.contribution_id, row_indices=indices)],
                 reason="fault test",
                 timeout_seconds=CALL_TIMEOUT_SECONDS,
             )

@@ -21,6 +21,7 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.formats import FormatHeader, decode_record
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.reviews import HeldContribution
 
 HISTORY_FORMAT_VERSION = 1
@@ -53,6 +54,7 @@ class Submission(_Event, frozen=True, kw_only=True):
     station_id: str
     sequence: int
     vectors: bytes
+    origins: Origins | None = None
 
 
 class Acknowledgement(_Event, frozen=True, kw_only=True):
@@ -95,6 +97,16 @@ class RetractionCall(_Event, frozen=True, kw_only=True):
 
     part_type: str
     contribution_id: str
+    is_acknowledged: bool
+
+
+class WithdrawalCall(_Event, frozen=True, kw_only=True):
+    """Recorded before a withdrawal is sent, and again when it is acknowledged."""
+
+    part_type: str
+    contribution_id: str
+    row_indices: tuple[int, ...]
+    approval: Approval | None  # also selects the rows that the upload named for it
     is_acknowledged: bool
 
 
@@ -180,6 +192,7 @@ class ListedContribution(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     first_vector_id: int
     is_retracted: bool  # as of the version that lists it
+    withdrawn_ids: tuple[int, ...] = ()  # vector IDs, likewise
 
 
 class Snapshot(_Event, frozen=True, kw_only=True):
@@ -252,6 +265,7 @@ PartTypeEvent = (
     | ReviewState
     | HeldListing
     | RetractionCall
+    | WithdrawalCall
     | Publication
     | Score
     | Verdict

@@ -1,18 +1,22 @@
-"""P1 (exactly once, with retraction) and P5 (published in time)."""
+"""P1 (exactly once, with retraction and withdrawal) and P5 (published in time)."""
 
 from __future__ import annotations
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
-from refbank.protocol.ledger import Receipt
+from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.testing.history.events import (
     Acknowledgement,
     Publication,
     QuorumChange,
     RetractionCall,
     Snapshot,
+    Submission,
+    WithdrawalCall,
+    compute_rows_digest,
+    unpack_array,
 )
 from refbank.testing.history.model import PartTypeHistory, Violation
 
@@ -36,9 +40,26 @@ def check_receipts(history: PartTypeHistory) -> Iterator[Violation]:
             yield Violation("P1", f"a resend returned {receipt}; the original is {earlier}")
 
 
+def _list_requested_rows(history: PartTypeHistory) -> dict[str, set[int]]:
+    """Return by contribution ID the row indices that any withdrawal may have selected."""
+    rows: dict[str, set[int]] = defaultdict(set)
+    calls = defaultdict(list)
+    for call in history.list_events(WithdrawalCall):
+        rows[call.contribution_id].update(call.row_indices)
+        calls[call.contribution_id].append(call)
+    for event in history.list_events(Submission) if calls else ():
+        digest = compute_rows_digest(unpack_array(event.vectors))
+        identifier = compute_contribution_id(event.part_type, event.station_id, digest)
+        for call in calls.get(identifier, ()):
+            if event.origins is not None and call.approval is not None:
+                rows[identifier].update(event.origins.list_rows(call.approval))
+    return rows
+
+
 def check_listings(history: PartTypeHistory) -> Iterator[Violation]:
     """No version lists a contribution twice, or drops or changes an earlier version's entry."""
     requested_ids = {call.contribution_id for call in history.list_events(RetractionCall)}
+    requested_rows = _list_requested_rows(history)
     previous: Snapshot | None = None
     for snapshot in sorted(history.list_events(Snapshot), key=lambda s: s.manifest.version):
         version, entries = snapshot.manifest.version, snapshot.contributions
@@ -59,12 +80,29 @@ def check_listings(history: PartTypeHistory) -> Iterator[Violation]:
                 new is None
                 or (new.digest, new.first_vector_id) != (old.digest, old.first_vector_id)
                 or (old.is_retracted and not new.is_retracted)
+                or not set(old.withdrawn_ids) <= set(new.withdrawn_ids)
             ):
                 yield Violation("P1", f"version={version} replaced the entry {old} with {new}")
         for entry in entries:
             if entry.is_retracted and entry.contribution_id not in requested_ids:
                 yield Violation("P1", f"version={version} retracts {entry} without a request")
+            rows = {vector_id - entry.first_vector_id for vector_id in entry.withdrawn_ids}
+            if not rows <= requested_rows[entry.contribution_id]:
+                yield Violation("P1", f"version={version} withdraws {entry} without a request")
         previous = snapshot
+
+
+def _list_withdrawing_versions(history: PartTypeHistory, call: WithdrawalCall) -> set[int]:
+    return {
+        version
+        for version, snapshot in history.snapshots.items()
+        for entry in snapshot.contributions
+        if entry.contribution_id == call.contribution_id
+        and (
+            entry.is_retracted
+            or {entry.first_vector_id + i for i in call.row_indices} <= set(entry.withdrawn_ids)
+        )
+    }
 
 
 def _list_obligations(history: PartTypeHistory) -> list[tuple[str, float, set[int]]]:
@@ -79,6 +117,11 @@ def _list_obligations(history: PartTypeHistory) -> list[tuple[str, float, set[in
             name = f"the retraction of {call.contribution_id}"
             versions = history.retracted_versions[call.contribution_id]
             obligations.setdefault(name, (name, call.recorded_at, versions))
+    for withdrawal in history.list_events(WithdrawalCall):
+        name = f"the withdrawal of {withdrawal.row_indices} from {withdrawal.contribution_id}"
+        if withdrawal.is_acknowledged and name not in obligations:
+            versions = _list_withdrawing_versions(history, withdrawal)
+            obligations[name] = (name, withdrawal.recorded_at, versions)
     return list(obligations.values())
 
 

@@ -44,7 +44,7 @@ class InconsistentSnapshotError(Exception):
 class Bank:
     """One version, rebuilt from the submitted vectors."""
 
-    inputs: Vectors  # the vectors of all listed contributions that are not retracted
+    inputs: Vectors  # the vectors of all listed contributions that are not retracted or withdrawn
     input_ids: VectorIds  # ascending
     vector_ids: VectorIds  # of the rows; ascending
     rows: Vectors
@@ -129,15 +129,19 @@ class PartTypeHistory:
             if vectors is None:
                 raise InconsistentSnapshotError(f"lists {listed}, which no client submitted")
             if not listed.is_retracted:
-                blocks.append(vectors)
-                id_blocks.append(listed.first_vector_id + np.arange(len(vectors)))
+                ids = listed.first_vector_id + np.arange(len(vectors))
+                is_kept = (
+                    ~np.isin(ids, listed.withdrawn_ids) if listed.withdrawn_ids else slice(None)
+                )
+                blocks.append(vectors[is_kept])
+                id_blocks.append(ids[is_kept])
         inputs, input_ids = np.concatenate(blocks), np.concatenate(id_blocks)
         vector_ids = unpack_array(snapshot.vector_ids)
         if (np.diff(input_ids) <= 0).any() or (np.diff(vector_ids) <= 0).any():
             raise InconsistentSnapshotError("has vector IDs that are not strictly ascending")
         if len(unknown_ids := np.setdiff1d(vector_ids, input_ids)):
             raise InconsistentSnapshotError(
-                f"has rows {unknown_ids[:5]} of retracted or unlisted contributions"
+                f"has rows {unknown_ids[:5]} that are withdrawn, retracted or unlisted"
             )
         rows = inputs[np.searchsorted(input_ids, vector_ids)]
         if compute_rows_digest(rows) != snapshot.vectors_digest:

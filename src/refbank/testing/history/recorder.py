@@ -22,6 +22,7 @@ from refbank.protocol.ledger import (
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.reviews import HeldContribution
 from refbank.protocol.scores import ScoreResult
+from refbank.protocol.withdrawals import RowSelection, WithdrawalResult
 from refbank.testing.history import events
 from refbank.testing.history.events import HistoryWriter, compute_rows_digest, pack_array
 from refbank.vectors import Vectors
@@ -70,7 +71,12 @@ class RecordingClient(Client):
         rows = _flatten_to_rows(vectors)
         identity: dict[str, Any] = {"station_id": station_id, "sequence": sequence}
         self._record_event(
-            events.Submission(part_type=part_type, vectors=pack_array(rows), **identity)
+            events.Submission(
+                part_type=part_type,
+                vectors=pack_array(rows),
+                origins=options.get("origins"),
+                **identity,
+            )
         )
         digest = compute_rows_digest(rows)
         contribution_id = compute_contribution_id(part_type, station_id, digest)
@@ -145,8 +151,31 @@ class RecordingClient(Client):
         identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
         self._record_event(events.RetractionCall(is_acknowledged=False, **identity))
         record = super().retract_contribution(part_type, contribution_id, **options)
-        self._record_event(events.RetractionCall(is_acknowledged=True, **identity))
+        if isinstance(record, ContributionRecord):
+            self._record_event(events.RetractionCall(is_acknowledged=True, **identity))
         return record
+
+    def withdraw_rows(
+        self, part_type: str, contributions: Sequence[RowSelection], **options: Any
+    ) -> WithdrawalResult:
+        def record_call(item: RowSelection, *, is_acknowledged: bool) -> None:
+            self._record_event(
+                events.WithdrawalCall(
+                    part_type=part_type,
+                    contribution_id=item.contribution_id,
+                    row_indices=item.row_indices,
+                    approval=options.get("approval"),
+                    is_acknowledged=is_acknowledged,
+                )
+            )
+
+        for item in contributions:
+            record_call(item, is_acknowledged=False)
+        result = super().withdraw_rows(part_type, contributions, **options)
+        for item in contributions:
+            if item.contribution_id in result.contribution_ids:
+                record_call(item, is_acknowledged=True)
+        return result
 
     def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
         call: dict[str, Any] = {
@@ -201,6 +230,7 @@ class RecordingClient(Client):
                 record.receipt.digest,
                 -1 if record.first_vector_id is None else record.first_vector_id,
                 record.retracted_version is not None and record.retracted_version <= version,
+                record.withdrawn_vector_ids,
             )
             for record in self.list_contributions(part_type, version)
         ]

@@ -19,6 +19,7 @@ from refbank.testing.history.events import (
     Score,
     Snapshot,
     Submission,
+    WithdrawalCall,
 )
 from refbank.testing.history.model import PartTypeHistory, Violation
 
@@ -34,7 +35,7 @@ def _list_surviving_events(events: Sequence[PartTypeEvent], version: int) -> lis
                 return event.manifest.version <= version
             case Acknowledgement():
                 return event.receipt.contribution_id in listed_ids
-            case RetractionCall():  # A station may repeat a lost one.
+            case RetractionCall() | WithdrawalCall():  # A station may repeat a lost one.
                 return not event.is_acknowledged
             case Restore() | Recovery():
                 return event.first_version <= version

@@ -1,0 +1,89 @@
+"""The calls that withdraw single rows of contributions."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import msgspec
+
+from refbank.client.calls.base import create_message
+from refbank.client.calls.ledger import LedgerCalls
+from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.connection import format_path
+from refbank.protocol.origins import Approval
+from refbank.protocol.withdrawals import (
+    MAX_WITHDRAWN_CONTRIBUTION_COUNT,
+    ApprovalSelection,
+    RowSelection,
+    WithdrawalRequest,
+    WithdrawalResult,
+)
+
+
+def _explain_old_node(error: NotFoundError) -> Exception:
+    if "no endpoint matches" in str(error):
+        return ConflictError("cannot withdraw rows before every node runs release 0.4.0 or later")
+    return error
+
+
+class WithdrawalCalls(LedgerCalls):
+    async def find_approval(
+        self, part_type: str, vector_id: int, *, timeout_seconds: float = TIMEOUT
+    ) -> ApprovalSelection:
+        """Return the acknowledged rows that were approved together with `vector_id`."""
+        path = format_path(part_type, "vectors", int(vector_id), "approval")
+        try:
+            return await self._request("GET", path, ApprovalSelection, timeout_seconds)
+        except NotFoundError as error:
+            raise _explain_old_node(error) from None
+
+    async def withdraw_rows(
+        self,
+        part_type: str,
+        contributions: Sequence[RowSelection],
+        *,
+        reason: str,
+        approval: Approval | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> WithdrawalResult:
+        """Exclude rows from all later versions: those named, and those of `approval`.
+
+        One version applies the withdrawals of up to 64 contributions. A repetition has no effect.
+        """
+        path, size = format_path(part_type, "withdrawals"), MAX_WITHDRAWN_CONTRIBUTION_COUNT
+        total = WithdrawalResult(contribution_ids=[], held_ids=[])
+        for start in range(0, len(contributions), size):
+            message = create_message(
+                WithdrawalRequest,
+                reason=reason,
+                contributions=list(contributions[start : start + size]),
+                approval=msgspec.to_builtins(approval),
+            )
+            try:
+                result = await self._request_ledger(
+                    part_type, "POST", path, WithdrawalResult, timeout_seconds, message=message
+                )
+            except NotFoundError as error:
+                raise _explain_old_node(error) from None
+            total.contribution_ids.extend(result.contribution_ids)
+            total.held_ids.extend(result.held_ids)
+        return total
+
+    async def withdraw_approval(
+        self, part_type: str, vector_id: int, *, reason: str, timeout_seconds: float = TIMEOUT
+    ) -> list[str]:
+        """Withdraw the approval batch of a bank row, and return the affected contributions.
+
+        `wait_until_retracted` accepts each. If the upload did not name its batches, only this row
+        is withdrawn, and a Station withdraws the rest in its next sync.
+        """
+        found = await self.find_approval(part_type, vector_id, timeout_seconds=timeout_seconds)
+        result = await self.withdraw_rows(
+            part_type,
+            found.contributions,
+            reason=reason,
+            approval=found.approval,
+            timeout_seconds=timeout_seconds,
+        )
+        return result.contribution_ids

@@ -1,0 +1,77 @@
+"""Where the rows of a contribution come from: approval batches, parts and patches."""
+
+from __future__ import annotations
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from refbank.errors import InvalidInputError
+from refbank.formats import DECODE_ERRORS
+from refbank.protocol.limits import MAX_SEQUENCE
+
+MAX_ORIGINS_BYTES = 16 * 2**20
+MAX_PART_ID_LENGTH = 256
+
+Index = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
+class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One approval batch of a station."""
+
+    batch_id: Index
+    approved_at: float | None = None  # Unix seconds, by the station's clock
+    part_id: Annotated[str, Meta(max_length=MAX_PART_ID_LENGTH)] | None = None
+
+    def matches(self, other: Approval) -> bool:
+        """An old or a replaced disk issues batch IDs again, but at other times."""
+        times = {self.approved_at, other.approved_at} - {None}
+        return self.batch_id == other.batch_id and len(times) <= 1
+
+
+class ApprovalRows(msgspec.Struct, frozen=True, kw_only=True):
+    approval: Approval
+    row_indices: tuple[Index, ...]  # in the contribution
+    patch_indices: tuple[Index | None, ...]  # of the same rows in the batch, row-major
+
+
+class RowOrigin(msgspec.Struct, frozen=True, kw_only=True):
+    batch_id: int
+    approved_at: float | None
+    part_id: str | None
+    patch_index: int | None
+
+
+class Origins(msgspec.Struct, frozen=True, kw_only=True):
+    approvals: tuple[ApprovalRows, ...]
+    sent_at: float  # by the clock of each `approved_at`
+
+    def find_row(self, row_index: int) -> RowOrigin | None:
+        for item in self.approvals:
+            if row_index in item.row_indices:
+                patch_index = item.patch_indices[item.row_indices.index(row_index)]
+                return RowOrigin(**msgspec.structs.asdict(item.approval), patch_index=patch_index)
+        return None
+
+    def list_rows(self, approval: Approval) -> list[int]:
+        matching = (item for item in self.approvals if item.approval.matches(approval))
+        return [index for item in matching for index in item.row_indices]
+
+
+def decode_origins(encoded: bytes | memoryview, row_count: int) -> Origins:
+    try:
+        origins = msgspec.json.decode(encoded, type=Origins)
+    except DECODE_ERRORS as error:
+        raise InvalidInputError(f"origins is invalid: {error}") from error
+    indices = [index for item in origins.approvals for index in item.row_indices]
+    if (
+        max(indices, default=0) >= row_count
+        or len(set(indices)) < len(indices)
+        or any(len(item.row_indices) != len(item.patch_indices) for item in origins.approvals)
+    ):
+        raise InvalidInputError(
+            f"origins must have distinct row_indices below row_count={row_count}, and one patch "
+            "index for each"
+        )
+    return origins

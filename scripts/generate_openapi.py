@@ -126,6 +126,7 @@ OPERATIONS = {
         contributions.AdmissionQuery,
         query=contributions.AdmissionQuery,
     ),
+    "get_merge_progress": Operation("Read how far the running merge is.", ledger.MergeProgress),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "
         "own contributions from before a restore or a recovery. After one, an administrator's "

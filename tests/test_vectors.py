@@ -46,3 +46,36 @@ def test_ambiguous_channel_axis_is_refused(dimension):
 def test_channel_first_shape_is_named():
     with pytest.raises(InvalidInputError, match="channel axis seems to come first"):
         convert_to_rows(np.ones((2, 8, 5, 5)), 8)
+
+
+class Tensor:
+    """Refuses the conversions that a torch tensor refuses."""
+
+    def __init__(self, dtype="torch.bfloat16", device="cuda", requires_grad=True):
+        self.dtype, self.device, self.requires_grad = dtype, device, requires_grad
+
+    def detach(self):
+        return Tensor(self.dtype, self.device, False)
+
+    def cpu(self):
+        return Tensor(self.dtype, "cpu", self.requires_grad)
+
+    def float(self):
+        return Tensor("torch.float32", self.device, self.requires_grad)
+
+    def __array__(self, dtype=None, copy=None):
+        if vars(self) != vars(Tensor("torch.float32", "cpu", False)):
+            raise TypeError("cannot convert the tensor")
+        return ROWS
+
+
+def test_tensors_are_detached_and_widened():
+    assert np.array_equal(convert_to_rows(Tensor()), ROWS)
+    assert np.array_equal(convert_to_rows([Tensor(), Tensor()]), np.tile(ROWS, (2, 1)))
+
+
+def test_an_invalid_value_is_located_in_the_callers_shape():
+    grid = np.ones((5, 7, 4))
+    grid[3, 2, 1] = np.nan
+    with pytest.raises(InvalidInputError, match=r"index \(3, 2, 1\) of shape \(5, 7, 4\)"):
+        convert_to_rows(grid)

@@ -13,6 +13,7 @@ class InvalidInputError(RefbankError, ValueError):
 
     code = "invalid_input"
     http_status = 400
+    expected_dimension: int | None = None  # if this process found an array of another dimension
 
 
 class AuthenticationError(RefbankError):

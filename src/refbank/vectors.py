@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -26,17 +27,52 @@ def _has_masked_values(value: object) -> bool:
     return isinstance(value, np.ma.MaskedArray) and bool(np.any(value.mask))
 
 
+def _unwrap_tensors(value: Any) -> Any:
+    """NumPy refuses a torch tensor that tracks gradients, is on a GPU or holds bfloat16."""
+    if hasattr(value, "detach"):
+        value = value.detach()
+        value = value.cpu() if hasattr(value, "cpu") else value
+        return value.float() if "bfloat16" in str(getattr(value, "dtype", "")) else value
+    if isinstance(value, list | tuple) and value and hasattr(value[0], "detach"):
+        return [_unwrap_tensors(item) for item in value]
+    return value
+
+
 def convert_to_array(value: ArrayLike, name: str) -> NDArray[Any]:
     """Convert a caller's `value`. `np.asarray` alone drops a mask and keeps the values under it."""
     try:
-        array = np.asarray(value)
+        array = np.asarray(_unwrap_tensors(value))
     except (ValueError, TypeError, RuntimeError) as error:
         raise InvalidInputError(f"{name} is not a numeric array: {error}") from error
     if array is not value and _has_masked_values(value):
         raise InvalidInputError(
             f"{name} has masked values; remove those rows, for example with numpy.ma.compress_rows"
         )
+    if array.dtype.kind == "V" and array.dtype.name == "bfloat16":  # of JAX and TensorFlow
+        return array.astype(np.float32)
     return array
+
+
+def _check_dimension(shape: tuple[int, ...], dimension: int | None, name: str) -> None:
+    if len(shape) < 2 or (dimension is not None and shape[-1] != dimension):
+        is_channel_first = len(shape) >= 3 and shape[-3] == dimension
+        error = InvalidInputError(
+            f"{name} has shape {shape}; expected (row_count, {dimension or 'dimension'}) "
+            "or more axes with the feature dimension last"
+            + (", but its channel axis seems to come first" if is_channel_first else "")
+        )
+        error.expected_dimension = dimension
+        raise error
+
+
+@contextlib.contextmanager
+def quote_shape(shape: tuple[int, ...], name: str) -> Iterator[None]:
+    """Let an error about the dimension of flattened rows quote the caller's own `shape`."""
+    try:
+        yield
+    except InvalidInputError as error:
+        _check_dimension(shape, error.expected_dimension, name)
+        raise
 
 
 def check_channel_axis(shape: tuple[int, ...], name: str) -> None:
@@ -55,16 +91,11 @@ def reshape_to_rows(
     values = convert_to_array(array, name)
     if values.dtype.kind not in "fiu":
         raise InvalidInputError(f"{name} has dtype {values.dtype}; expected real numbers")
-    if values.ndim < 2 or (dimension is not None and values.shape[-1] != dimension):
-        is_channel_first = values.ndim >= 3 and values.shape[-3] == dimension
-        raise InvalidInputError(
-            f"{name} has shape {values.shape}; expected (row_count, {dimension or 'dimension'}) "
-            "or more axes with the feature dimension last"
-            + (", but its channel axis seems to come first" if is_channel_first else "")
-        )
+    _check_dimension(values.shape, dimension, name)
     if not 1 <= values.shape[-1] <= MAX_DIMENSION:
         raise InvalidInputError(
-            f"{name} has dimension {values.shape[-1]}; expected 1 to {MAX_DIMENSION}"
+            f"{name} has shape {values.shape}, so dimension {values.shape[-1]}; expected 1 to "
+            f"{MAX_DIMENSION}"
         )
     if values.ndim >= 3:
         check_channel_axis(values.shape, name)
@@ -82,16 +113,25 @@ def convert_to_rows(
 
     The last axis is the feature dimension; all other axes are flattened in row-major order.
     """
+    array = convert_to_array(array, name)
     values = reshape_to_rows(array, dimension, name=name)
     if len(values) == 0 and not allow_empty:
-        raise InvalidInputError(f"{name} is empty; expected at least one row")
+        raise InvalidInputError(
+            f"{name} is empty, with shape {array.shape}; expected at least one row"
+        )
     with np.errstate(over="ignore"):
         rows: Vectors = np.require(values, np.float32, ["C_CONTIGUOUS", "ALIGNED", "ENSUREARRAY"])
     # NaN propagates through min and max and fails both comparisons.
     if len(rows) and not (rows.min() >= -MAX_MAGNITUDE and rows.max() <= MAX_MAGNITUDE):
         row, column = divmod(int(np.argmin(np.abs(rows) <= MAX_MAGNITUDE)), rows.shape[1])
+        index = (*map(int, np.unravel_index(row, array.shape[:-1])), column)
+        position = (
+            f"index {index} of shape {array.shape}"
+            if array.ndim > 2
+            else f"row {row}, column {column}"
+        )
         raise InvalidInputError(
-            f"{name} has the value {values[row, column]} at row {row}, column {column}; expected "
+            f"{name} has the value {values[row, column]} at {position}; expected "
             f"finite values (no NaN or infinity) of magnitude at most {MAX_MAGNITUDE:g}"
         )
     return rows

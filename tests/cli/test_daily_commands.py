@@ -102,6 +102,8 @@ def test_invalid_array_gives_one_error_line(
     admin_cli, invalid_array, empty_part_type, published_bank, assert_nothing_stored
 ):
     content, pattern = invalid_array
+    if pattern == "npz":  # Only an HTTP body must be a .npy array.
+        content, pattern = content[:-1], "corrupt .npz"
     Path("input.npy").write_bytes(content)
     assert re.search(pattern, admin_cli.read_error("contribute", empty_part_type, "input.npy"))
     assert re.search(pattern, admin_cli.read_error("score", "published", "input.npy"))

@@ -54,6 +54,9 @@ class TaskTree:
     task: MergeTask
     children: tuple[TaskTree, ...] = ()
 
+    def count_tasks(self) -> int:
+        return 1 + sum(child.count_tasks() for child in self.children)
+
 
 def plan_merge_tasks(
     part_type: PartType,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from refbank.cli import members as member_commands
 from refbank.cli import secret as secret_commands
 from refbank.cli.options import DEFAULT_CONFIG, DEFAULT_DIRECTORY, DirectoryOption, JsonOption
 from refbank.cli.output import create_progress, format_time, print_json, print_table
+from refbank.deployment.certificates import NODE_LIFETIME
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.processes import NodeProcess, wait_until_ready, warm_kernel_cache
@@ -176,12 +178,17 @@ def initialize_cluster(
 
 @application.command("renew-certificates")
 def renew_certificates(
-    directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    days: Annotated[
+        int,
+        typer.Option(min=2, max=NODE_LIFETIME.days, help="Lifetime. Safari accepts at most 825."),
+    ] = NODE_LIFETIME.days,
+    as_json: JsonOption = False,
 ) -> None:
     """Extend node.crt in every bundle. Keys, tokens and the stations' files stay valid."""
     cluster = ClusterDirectory(directory)
     expiry_times = {
-        member.node_id: cluster.renew_certificate(member.node_id).timestamp()
+        member.node_id: cluster.renew_certificate(member.node_id, timedelta(days)).timestamp()
         for member in cluster.read_description().members
     }
     if as_json:

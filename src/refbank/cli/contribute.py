@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import sys
+from concurrent import futures
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from rich.progress import Progress
 
-from refbank.cli.array_files import convert_slice, read_array
+from refbank.cli.array_files import ArrayOption, convert_slice, read_array
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -17,13 +21,15 @@ from refbank.cli.options import (
     PartTypeArgument,
     open_client,
 )
-from refbank.cli.output import create_progress, print_json, print_records
+from refbank.cli.output import create_progress, format_value, print_json, print_records
+from refbank.client.async_client import AsyncClient
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
 from refbank.errors import (
     ContributionRejectedError,
     InvalidInputError,
     NotFoundError,
+    RefbankError,
     ReviewError,
     ReviewQuotaError,
 )
@@ -36,6 +42,7 @@ from refbank.vectors import compute_vectors_digest, reshape_to_rows
 
 # Fixed, because a resumed upload must split the file at the same rows.
 CHUNK_BYTES = 32 * 2**20
+_PROGRESS_INTERVAL_SECONDS = 0.5
 _SEQUENCE_DIGIT_COUNT = 13  # 52 bits, which JSON parsers that use float64 keep exactly
 
 
@@ -65,9 +72,38 @@ def _create_review_error(
     return type(error)(message, error.contribution_id, error.reason)
 
 
+def _wait_with_progress(
+    client: Client, receipts: list[Receipt], timeout_seconds: float, progress: Progress
+) -> int:
+    """Return the first version that lists all of `receipts`."""
+    total_count = sum(receipt.row_count for receipt in receipts)
+    task, shown_count = progress.add_task("Merging", total=total_count), 0.0
+    version = published_count = 0
+    for receipt in receipts:
+        waiting = client.submit_call(
+            functools.partial(
+                AsyncClient.wait_until_published, receipt=receipt, timeout_seconds=timeout_seconds
+            )
+        )
+        while not futures.wait([waiting], _PROGRESS_INTERVAL_SECONDS).done:
+            with contextlib.suppress(RefbankError):  # The wait reports any lasting failure.
+                if not progress.disable:
+                    merge = client.get_merge_progress(receipt.part_type, timeout_seconds=1.0)
+                    merged_count = merge.fraction * (total_count - published_count)
+                    shown_count = max(shown_count, published_count + merged_count)
+                    description = f"Merging: {format_value(merge.step)}"
+                    progress.update(task, completed=shown_count, description=description)
+        version = max(version, waiting.result())
+        published_count += receipt.row_count
+    return version
+
+
 def contribute_file(
     part_type: PartTypeArgument,
-    file: Annotated[Path, typer.Argument(help=".npy array whose last axis is the dimension.")],
+    file: Annotated[
+        Path, typer.Argument(help=".npy, .npz or safetensors; the last axis is the dimension.")
+    ],
+    array_name: ArrayOption = None,
     station_id: Annotated[
         str | None, typer.Option(help="Contributor.", show_default="the credential's subject")
     ] = None,
@@ -105,7 +141,7 @@ def contribute_file(
 
     The whole file is checked first. To resume, repeat the command: nothing is counted twice.
     """
-    array = read_array(file)
+    array = read_array(file, array_name)
     with open_client(config) as client, create_progress() as progress:
         dimension = client.get_part_type(part_type).dimension
         if station_id is None:
@@ -145,10 +181,7 @@ def contribute_file(
             raise _create_review_error(unacknowledged, file, len(receipts), len(starts))
         version = None
         if wait:
-            version = max(
-                client.wait_until_published(receipt, timeout_seconds)
-                for receipt in progress.track(receipts, description="Merging")
-            )
+            version = _wait_with_progress(client, receipts, timeout_seconds, progress)
         retracted_ids = [
             receipt.contribution_id
             for receipt in receipts

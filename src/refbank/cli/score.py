@@ -12,7 +12,13 @@ import msgspec
 import numpy as np
 import typer
 
-from refbank.cli.array_files import check_array_paths, convert_slice, read_array, write_array
+from refbank.cli.array_files import (
+    ArrayOption,
+    check_array_paths,
+    convert_slice,
+    read_array,
+    write_array,
+)
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -26,7 +32,7 @@ from refbank.cli.output import create_progress, print_json, print_records
 from refbank.errors import InvalidInputError
 from refbank.protocol.scores import ScoreResult
 from refbank.system.files import check_suffix
-from refbank.vectors import reshape_to_rows
+from refbank.vectors import quote_shape, reshape_to_rows
 
 _CHUNK_BYTES = 32 * 2**20
 _MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
@@ -104,8 +110,12 @@ def _create_heat_map_writer(
 def score_file(
     part_type: PartTypeArgument,
     file: Annotated[
-        Path, typer.Argument(help=".npy array: one part (N, C) or (H, W, C); a batch (B, H, W, C).")
+        Path,
+        typer.Argument(
+            help=".npy, .npz or safetensors: one part (N, C) or (H, W, C); a batch (B, H, W, C)."
+        ),
     ],
+    array_name: ArrayOption = None,
     version: VersionOption = None,
     top_count: Annotated[
         int | None, typer.Option(min=1, help="Compute only each part's largest distances.")
@@ -134,7 +144,7 @@ def score_file(
     All parts are scored on one version. --json adds every patch's distance and nearest row.
     """
     check_array_paths([output], file)
-    array = read_array(file)
+    array = read_array(file, array_name)
     # --grid confirms the layout of three axes.
     has_confirmed_layout = grid is not None and array.ndim == 3
     rows = reshape_to_rows(
@@ -160,7 +170,11 @@ def score_file(
     patch_count = math.prod(shape[-3:-1])
     chunk_row_count = _CHUNK_BYTES // (4 * rows.shape[1])
     parts = []
-    with open_client(config) as client, create_progress() as progress:
+    with (
+        quote_shape(array.shape, str(file)),
+        open_client(config) as client,
+        create_progress() as progress,
+    ):
         task = progress.add_task("Scoring", total=len(rows))
         for part_start in range(0, len(rows), patch_count):
             part_end, chunks = part_start + patch_count, []

@@ -148,6 +148,7 @@ class Client:
     list_deleted_part_types = _make_blocking(AsyncClient.list_deleted_part_types)
     submit_contribution = _make_blocking(AsyncClient.submit_contribution)
     get_contribution = _make_blocking(AsyncClient.get_contribution)
+    get_merge_progress = _make_blocking(AsyncClient.get_merge_progress)
     wait_until_published = _make_blocking(AsyncClient.wait_until_published)
     retract_contribution = _make_blocking(AsyncClient.retract_contribution)
     wait_until_retracted = _make_blocking(AsyncClient.wait_until_retracted)

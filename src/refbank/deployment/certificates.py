@@ -44,7 +44,11 @@ def _create_alternative_name(host: str) -> x509.GeneralName:
 
 
 def _create_builder(
-    subject: x509.Name, public_key: CertificatePublicKeyTypes, *, is_authority: bool
+    subject: x509.Name,
+    public_key: CertificatePublicKeyTypes,
+    lifetime: timedelta,
+    *,
+    is_authority: bool,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     constraints = x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None)
@@ -65,7 +69,7 @@ def _create_builder(
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - _MAX_CLOCK_SKEW)
-        .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else NODE_LIFETIME))
+        .not_valid_after(now - _MAX_CLOCK_SKEW + lifetime)
         .add_extension(constraints, critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
@@ -84,7 +88,9 @@ def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivate
 
 def create_authority() -> KeyPair:
     key, name = ec.generate_private_key(ec.SECP256R1()), _create_name("refbank cluster authority")
-    builder = _create_builder(name, key.public_key(), is_authority=True).issuer_name(name)
+    builder = _create_builder(
+        name, key.public_key(), AUTHORITY_LIFETIME, is_authority=True
+    ).issuer_name(name)
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
@@ -93,13 +99,14 @@ def _sign_node_certificate(
     subject: x509.Name,
     public_key: CertificatePublicKeyTypes,
     names: Iterable[x509.GeneralName],
+    lifetime: timedelta = NODE_LIFETIME,
 ) -> x509.Certificate:
     authority_key = serialization.load_pem_private_key(authority.private_key, password=None)
     assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     builder = (
-        _create_builder(subject, public_key, is_authority=False)
+        _create_builder(subject, public_key, lifetime, is_authority=False)
         .issuer_name(x509.load_pem_x509_certificate(authority.certificate).subject)
         .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
@@ -116,7 +123,9 @@ def issue_node_certificate(authority: KeyPair, node_id: str, hosts: Iterable[str
     return _encode_key_pair(certificate, key)
 
 
-def renew_node_certificate(authority: KeyPair, path: Path) -> datetime:
+def renew_node_certificate(
+    authority: KeyPair, path: Path, lifetime: timedelta = NODE_LIFETIME
+) -> datetime:
     """Extend the certificate in `path`, and return its new expiry.
 
     The key stays, because a running etcd member rereads both files for each connection.
@@ -127,6 +136,6 @@ def renew_node_certificate(authority: KeyPair, path: Path) -> datetime:
     except (ValueError, TypeError, InvalidSignature) as error:
         raise InvalidInputError(f"{path} was not issued by this cluster's authority") from error
     names = old.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    renewed = _sign_node_certificate(authority, old.subject, old.public_key(), names)
+    renewed = _sign_node_certificate(authority, old.subject, old.public_key(), names, lifetime)
     write_file_atomically(path, renewed.public_bytes(serialization.Encoding.PEM))
     return renewed.not_valid_after_utc

@@ -11,13 +11,14 @@ from __future__ import annotations
 
 import secrets
 from collections.abc import Mapping, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from refbank.deployment.certificates import (
+    NODE_LIFETIME,
     KeyPair,
     create_authority,
     issue_node_certificate,
@@ -181,10 +182,10 @@ class ClusterDirectory:
         write_config_file(path, {**msgspec.toml.decode(path.read_bytes()), **overrides})
         read_node_config(path)
 
-    def renew_certificate(self, node_id: str) -> datetime:
+    def renew_certificate(self, node_id: str, lifetime: timedelta = NODE_LIFETIME) -> datetime:
         """Extend the certificate in the node's bundle, and return its new expiry."""
         path = self.get_bundle_directory(node_id) / "node.crt"
-        return renew_node_certificate(self._read_authority(), path)
+        return renew_node_certificate(self._read_authority(), path, lifetime)
 
     def _read_authority(self) -> KeyPair:
         return KeyPair(self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes())

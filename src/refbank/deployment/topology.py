@@ -16,7 +16,7 @@ from refbank.errors import InvalidInputError
 from refbank.protocol.layout_rules import check_new_cluster
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member
-from refbank.server.config import format_etcd_urls
+from refbank.server.config import ALL_INTERFACES, format_etcd_urls
 
 MetadataKind = Literal["sqlite", "etcd"]
 
@@ -72,14 +72,15 @@ def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Addres
 
 
 def choose_listen_host(host: str) -> str:
-    """A machine often resolves its own name to loopback, so a name means all IPv4 interfaces."""
+    """A machine often resolves its own name to loopback, so a name means all interfaces."""
     if host == "localhost":
         return "127.0.0.1"
-    return host if _parse_ip_address(host) else "0.0.0.0"
+    return host if _parse_ip_address(host) else ALL_INTERFACES
 
 
 def is_loopback_host(host: str) -> bool:
-    return ipaddress.ip_address(choose_listen_host(host)).is_loopback
+    address = _parse_ip_address(choose_listen_host(host))
+    return address is not None and address.is_loopback
 
 
 def create_member(

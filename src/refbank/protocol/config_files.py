@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import codecs
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -33,5 +34,11 @@ def read_config_file(path: Path, config_type: type[T]) -> T:
     try:
         text = path.read_text(encoding="utf-8-sig")
         return msgspec.toml.decode(text, type=config_type, dec_hook=resolve_path)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+    except UnicodeDecodeError as error:
+        is_utf16 = error.object.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        raise InvalidInputError(
+            f"the configuration file {path} is {'UTF-16' if is_utf16 else 'in another encoding'}; "
+            f"save it as UTF-8 ({error})"
+        ) from error
+    except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read the configuration file {path}: {error}") from error

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import re
+import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -10,7 +12,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError
+from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.credentials import derive_scoring_token, read_public_key
 from refbank.protocol.failover import race_nodes, retry_until_timeout
@@ -22,6 +24,7 @@ from refbank.protocol.transport import Transport, format_bearer_header
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
+_ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
@@ -30,13 +33,24 @@ def format_path(part_type: str, *segments: str | int) -> str:
     return "/".join(["/v1/part-types", validate_name(part_type, "part_type"), *map(str, segments)])
 
 
+def _validate_endpoint(url: str) -> str:
+    """Return `url` without a final slash. It may have the path prefix of a proxy."""
+    with contextlib.suppress(ValueError, TypeError):
+        if _ENDPOINT_PATTERN.fullmatch(url) and urlsplit(url).port != 0:
+            return url.rstrip("/")
+    raise InvalidInputError(
+        f"endpoints has the item {url!r:.200}; expected one http:// or https:// URL in each item, "
+        "such as https://node-0.example:7700"
+    )
+
+
 class Connection:
     def __init__(
         self, endpoints: Sequence[str], token: str, ca_certificate: Path | str | None
     ) -> None:
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
-        self.endpoints = [url.rstrip("/") for url in urls]
-        if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in urls):
+        self.endpoints = [_validate_endpoint(url) for url in urls]
+        if not urls:
             raise InvalidInputError(f"endpoints={endpoints!r}; expected http:// or https:// URLs")
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
@@ -139,7 +153,17 @@ class Connection:
                 was_overloaded = True
                 raise
 
-        return await retry_until_timeout(attempt_request, timeout_seconds)
+        started_at = time.monotonic()
+        try:
+            return await retry_until_timeout(attempt_request, timeout_seconds)
+        except UnavailableError as error:
+            # A node waits seconds for an election before it refuses, but answers probes meanwhile.
+            lacks_quorum = self.transport.no_quorum_reported_at >= started_at
+            if lacks_quorum and type(error) is UnavailableError and "quorum" not in str(error):
+                raise UnavailableError(
+                    f"no quorum: a node reports that most voting nodes are down; {error}"
+                ) from None
+            raise
 
     async def request_json(
         self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any

@@ -9,14 +9,20 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 from refbank.concurrency import retry_with_backoff
-from refbank.errors import ForeignClusterError, OverloadedError, RefbankError, UnavailableError
+from refbank.errors import (
+    ForeignClusterError,
+    InvalidInputError,
+    OverloadedError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.node_health import (
     PROBE_INTERVAL_SECONDS,
     SILENCE_TIMEOUT_SECONDS,
     Channel,
     NodeHealth,
 )
-from refbank.protocol.transport import NodeUnreachableError
+from refbank.protocol.transport import EndpointError, NodeUnreachableError
 
 T = TypeVar("T")
 
@@ -31,6 +37,7 @@ def select_error(errors: Sequence[RefbankError]) -> RefbankError:
             isinstance(error, OverloadedError),
             not isinstance(error, NodeUnreachableError),
             isinstance(error, ForeignClusterError),
+            not isinstance(error, EndpointError),
         ),
     )
 
@@ -84,7 +91,7 @@ async def race_nodes(
                     running[untried[0]] = asyncio.create_task(track_attempt(untried[0]))
                     watch_at = min(watch_at, now + PROBE_INTERVAL_SECONDS)
                 elif running.keys().isdisjoint(urls):
-                    errors = [NodeUnreachableError("no node answered"), *failures.values()]
+                    errors = [*failures.values()] or [NodeUnreachableError("no node answered")]
                     raise select_error(errors)
                 else:
                     retry_at = now + PROBE_INTERVAL_SECONDS
@@ -124,6 +131,8 @@ async def retry_until_timeout(
 
     def select_delay(error: Exception, previous_seconds: float) -> float:
         nonlocal last_error
+        if isinstance(error, EndpointError):  # from every endpoint that was tried
+            raise InvalidInputError(str(error)) if error.status == 413 else error
         is_overloaded = isinstance(error, OverloadedError)
         if not isinstance(error, UnavailableError) or (
             is_overloaded and not may_retry_overload(time.monotonic() - started_at)

@@ -165,3 +165,10 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
             withdrawals=(*self.withdrawals, *new),
             withdrawn_version=None if new else self.withdrawn_version,
         )
+
+
+class MergeProgress(msgspec.Struct, frozen=True, kw_only=True):
+    """Of the running merge. It starts again if contributions arrive meanwhile."""
+
+    step: str = "waiting"  # for people; also if no merge runs
+    fraction: float = 0.0  # of the work, not of the time

@@ -23,6 +23,7 @@ PartTypeNames = Annotated[
 ]
 Role = Literal["admin", "station", "reader", "node", "scorer"]  # scorer: a scoring-only node
 
+NO_QUORUM_HEADER = "Refbank-No-Quorum"  # The node sees no majority of the voting nodes.
 GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
 
 DEFAULT_CAPACITY = 2_000_000

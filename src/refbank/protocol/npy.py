@@ -6,6 +6,7 @@ import ast
 import functools
 import io
 import math
+import re
 from typing import Annotated, Any
 
 import msgspec
@@ -17,7 +18,7 @@ from numpy.typing import NDArray
 from refbank.errors import InvalidInputError
 
 MAX_HEADER_BYTES = 4096
-_PREFIX_BYTES = {(1, 0): 10, (2, 0): 12}  # by format version
+_PREFIX_BYTES = {(1, 0): 10, (2, 0): 12, (3, 0): 12}  # by format version
 _TypeCode = Annotated[str, Meta(pattern=r"^[<>|=]?[a-zA-Z]+\d*\Z")]
 
 
@@ -48,21 +49,24 @@ def encode_array(array: NDArray[Any]) -> list[bytes | memoryview]:
 def _parse_header(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
     """Return the shape, the order and the dtype."""
     text = header[_PREFIX_BYTES[npy_format.read_magic(io.BytesIO(header))] :].decode("latin-1")
+    text = re.sub(r"(?<=\d)L\b", "", text)  # Python 2 wrote long integers.
     fields = msgspec.convert(ast.literal_eval(text), _Header)
     return fields.shape, fields.fortran_order, np.dtype(fields.descr)
 
 
-def decode_array(body: bytes | memoryview, name: str = "the body") -> NDArray[Any]:
+def decode_array(
+    body: bytes | memoryview, name: str = "the body", max_header_bytes: int = MAX_HEADER_BYTES
+) -> NDArray[Any]:
     """Return a view of the array in `body`. Pickled data is refused, never executed."""
     # Bytes 8 and 9 are the header's length, after a prefix of 10 or 12 bytes.
     offset = (10 if body[6:7] == b"\x01" else 12) + int.from_bytes(body[8:10], "little")
     try:
-        if offset > min(len(body), MAX_HEADER_BYTES):
-            raise ValueError(f"found no complete header of at most {MAX_HEADER_BYTES} bytes")
+        if offset > min(len(body), max_header_bytes):
+            raise ValueError(f"found no complete header of at most {max_header_bytes} bytes")
         shape, fortran_order, dtype = _parse_header(bytes(body[:offset]))
     except Exception as error:  # `literal_eval` raises many types, even MemoryError.
         raise InvalidInputError(
-            f"{name} is not a .npy array of format 1.0 or 2.0 (pickle, .npz and JSON are not "
+            f"{name} is not a .npy array (pickle, .npz and JSON are not "
             f"accepted), or its header is truncated or invalid: {error!s:.200}"
         ) from error
     if dtype.hasobject:

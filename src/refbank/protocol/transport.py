@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import math
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
@@ -24,7 +27,7 @@ from refbank.protocol.identity import (
     read_cluster_header,
     verify_identity,
 )
-from refbank.protocol.messages import ErrorResponse
+from refbank.protocol.messages import NO_QUORUM_HEADER, ErrorResponse
 from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
 from refbank.protocol.upload_pacing import UploadPacer
 from refbank.system.sockets import set_optional_option
@@ -36,6 +39,7 @@ Authenticator = Callable[[str], Mapping[str, str]]  # returns the headers for a 
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 10}
+_TEMPORARY_STATUSES = (408, 421, 425, 429)  # besides 5xx
 _ERROR_TYPES = {
     error_type.code: error_type
     for error_type in (
@@ -58,6 +62,14 @@ _REVIEW_ERROR_TYPES = {
 
 class NodeUnreachableError(errors.UnavailableError):
     """The node did not answer, as opposed to answering with a refusal."""
+
+
+class EndpointError(NodeUnreachableError):
+    """A proxy or another server refused the request for good. Only other endpoints are tried."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
 
 
 class ForeignNodeError(errors.ForeignClusterError, NodeUnreachableError):
@@ -135,6 +147,21 @@ def create_node_refusal(url: str, message: str) -> NodeUnreachableError:
     return NodeUnreachableError(f"{url} refused this node's credential: {message}")
 
 
+async def _check_responder(url: str, response: aiohttp.ClientResponse) -> None:
+    """Raise if a response without a cluster identity comes from a proxy or another server."""
+    status = response.status
+    if status >= 500 or (status < 300 and response.content_type != "text/html"):
+        return
+    with contextlib.suppress(msgspec.DecodeError):
+        msgspec.json.decode(await response.read(), type=ErrorResponse)
+        return
+    message = f"a proxy or another server at {url} answered HTTP {status} {response.reason!s:.80}"
+    if status in _TEMPORARY_STATUSES:
+        raise NodeUnreachableError(message)
+    hint = "its limit for request bodies" if status == 413 else "it, and the client's endpoints"
+    raise EndpointError(f"{message}; check {hint}", status)
+
+
 async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
     if response.status < 300:
         return
@@ -150,11 +177,13 @@ def _translate_connection_errors(url: str) -> Iterator[None]:
     try:
         yield
     except aiohttp.ClientConnectorCertificateError as error:
-        raise NodeUnreachableError(
+        raise EndpointError(
             f"the TLS certificate of {url} is not trusted; check ca_certificate: {error}"
         ) from error
     except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
         cause = str(error) or type(error).__name__
+        if "WRONG_VERSION_NUMBER" in cause:
+            raise EndpointError(f"the endpoint {url} serves no TLS; check it: {cause}") from error
         raise NodeUnreachableError(f"{url} did not answer: {cause}") from error
 
 
@@ -174,7 +203,7 @@ class Transport:
 
         With `is_node`, a refusal of this transport's own token is a NodeUnreachableError.
         """
-        self._is_node = is_node
+        self._is_node, self.no_quorum_reported_at = is_node, -math.inf
         self._guard, self._public_key = guard, public_key
         self._token = token
         self._ssl: ssl.SSLContext | bool = (
@@ -198,6 +227,10 @@ class Transport:
         self, url: str, response: aiohttp.ClientResponse, *, is_forwarded: bool = False
     ) -> None:
         observed = read_cluster_header(response.headers)
+        if CLUSTER_HEADER not in response.headers:
+            await _check_responder(url, response)
+        elif NO_QUORUM_HEADER in response.headers:
+            self.no_quorum_reported_at = time.monotonic()
         key, header = self._public_key, response.headers.get(CLUSTER_HEADER, "")
         if key and observed and observed.ancestors and not verify_identity(key, header):
             if response.status == errors.AuthenticationError.http_status:  # It has another key.

@@ -18,6 +18,7 @@ from refbank.server.keyring import Keyring, NodeSecrets, read_node_secrets
 # `refbank cluster init` writes this empty file into each data directory. It is the only thing
 # that permits a node to create a new metadata cluster, and the node removes it once it has joined.
 BOOTSTRAP_MARKER_NAME = "bootstrap"
+ALL_INTERFACES = ""  # as `listen_host`: those of IPv4 and of IPv6
 
 PositiveInt = Annotated[int, Meta(ge=1)]
 

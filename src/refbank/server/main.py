@@ -35,6 +35,7 @@ from refbank.server.logs import configure_logging
 from refbank.server.node import Node
 from refbank.server.rejoin.tasks import run_until_first_ends
 from refbank.system.files import lock_directory
+from refbank.system.sockets import create_listener
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
@@ -127,9 +128,7 @@ async def _serve_requests(config: NodeConfig) -> bool:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     gate = Gate(config, was_refused=os.environ.pop(_OUTVOTED_VARIABLE, None) is not None)
-    address = (config.listen_host, urlsplit(config.member.url).port)
-    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
-    with socket.create_server(address, family=family) as listener:
+    with create_listener(config.listen_host, urlsplit(config.member.url).port or 0) as listener:
         async with _serve_application(config, listener, gate.create_application()):
             await run_until_first_ends(gate.wait_until_passed(), stop_requested.wait())
         if not stop_requested.is_set():

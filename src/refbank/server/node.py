@@ -132,7 +132,7 @@ class Node:
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
         )
-        self._scheduler = MergeScheduler(services, self.archives, self.backlog, self.disk)
+        self.merges = MergeScheduler(services, self.archives, self.backlog, self.disk)
         self._compactor = Compactor(
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
@@ -222,7 +222,7 @@ class Node:
             loops += [
                 self.rejoin.run(),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
-                run_periodically(self._scheduler.start_merges, POLL_INTERVAL_SECONDS),
+                run_periodically(self.merges.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self.feature_level.record_level, 1.0),

@@ -16,6 +16,7 @@ from typing import IO, Self
 
 from numpy.typing import ArrayLike
 
+from refbank.client.async_client import AsyncClient
 from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import (
@@ -70,7 +71,7 @@ from refbank.station.reports import ReportSender
 from refbank.station.results import HeldUpload, StationState, Verdict
 from refbank.station.state_directory import open_state_directory
 from refbank.system.cores import count_available_cores
-from refbank.vectors import convert_to_rows
+from refbank.vectors import convert_to_rows, quote_shape
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
 DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
@@ -130,6 +131,11 @@ class Station:
         state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
         """
+        if isinstance(client, AsyncClient):
+            raise InvalidInputError(
+                "client is an AsyncClient; Station needs a Client, such as Client.from_config. "
+                "From asyncio, call the station's methods with asyncio.to_thread"
+            )
         self.part_type = validate_name(part_type, "part_type")
         self.station_id = validate_name(station_id, "station_id")
         for name, value in {
@@ -513,9 +519,10 @@ class Station:
             self._check_open()
             valid_part_id = validate_part_id(part_id)
             part = convert_to_part(patches, "patches")
-            verdict = self._inspector.inspect_part(
-                part, top_count, above_threshold_only, timeout_seconds
-            )
+            with quote_shape(part.shape, "patches"):
+                verdict = self._inspector.inspect_part(
+                    part, top_count, above_threshold_only, timeout_seconds
+                )
             verdict = self._monitor.check_part(part, verdict)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
@@ -537,7 +544,8 @@ class Station:
         self._check_open()
         validate_name(defect_id, "defect_id")
         part = convert_to_part(patches, "patches")
-        verdict = self._inspector.inspect_part(part, None, False, timeout_seconds)
+        with quote_shape(part.shape, "patches"):
+            verdict = self._inspector.inspect_part(part, None, False, timeout_seconds)
         self._known_defects.add_defect(defect_id, convert_to_rows(part, name="patches"), verdict)
 
     def override_known_defect(self, defect_id: str) -> None:

@@ -16,3 +16,10 @@ def set_optional_option(connection: Any, name: str, value: int) -> None:
         level = socket.SOL_SOCKET if name.startswith("SO_") else socket.IPPROTO_TCP
         with contextlib.suppress(OSError, ValueError):  # uvloop's closed socket raises ValueError.
             connection.setsockopt(level, option, value)
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    """An empty `host` means all interfaces, with those of IPv6 if the system has it."""
+    is_dual_stack = not host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if is_dual_stack or ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, dualstack_ipv6=is_dual_stack)

@@ -19,6 +19,7 @@ from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import (
     ContributionQuery,
     ContributionRecord,
+    MergeProgress,
     Receipt,
     UnmatchedRetraction,
 )
@@ -136,7 +137,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 | {"skip_review": "true" if skip_review else None}
                 | {"origins_bytes": len(trailer) or None},
                 headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
-                chunks=[*encode_array(rows), *filter(None, [trailer])],
+                # With the shape of `vectors`, which an error then quotes.
+                chunks=[*encode_array(rows.reshape(values.shape)), *filter(None, [trailer])],
                 admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
             )
 
@@ -172,6 +174,12 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         return await self._request_ledger(
             part_type, "GET", path, ContributionRecord, timeout_seconds
         )
+
+    async def get_merge_progress(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> MergeProgress:
+        path = format_path(part_type, "merge-progress")
+        return await self._request_ledger(part_type, "GET", path, MergeProgress, timeout_seconds)
 
     async def _wait_for_version(
         self,

@@ -15,7 +15,7 @@ from refbank.protocol.limits import (
 )
 from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
 from refbank.scoring.remote.scorer import RemoteScorer
-from refbank.vectors import convert_to_rows
+from refbank.vectors import convert_to_array, convert_to_rows, quote_shape
 
 
 class ScoringCalls(BaseCalls):
@@ -68,12 +68,16 @@ class ScoringCalls(BaseCalls):
             extractor_id=extractor_id,
             part_type_id=part_type_id,
         )
-        rows = convert_to_rows(patches, name="patches")
+        array = convert_to_array(patches, "patches")
+        rows = convert_to_rows(array, name="patches")
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
         scorer = self._get_scorer(part_type)
         priority = select_priority(priority, len(rows))
         async with scorer.outage_guard.guard_call() if fail_fast else contextlib.nullcontext():
-            return await scorer.score_patches(rows, query, timeout_seconds, excluded_ids, priority)
+            with quote_shape(array.shape, "patches"):
+                return await scorer.score_patches(
+                    rows, query, timeout_seconds, excluded_ids, priority
+                )
 
     async def check_reachability(
         self, part_type: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

@@ -19,7 +19,7 @@ from refbank.errors import (
 )
 from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
-from refbank.protocol.messages import Credential, Member
+from refbank.protocol.messages import NO_QUORUM_HEADER, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
@@ -211,6 +211,8 @@ def create_application(node: Node) -> web.Application:
 
     async def add_cluster_header(_: web.Request, response: web.StreamResponse) -> None:
         response.headers[CLUSTER_HEADER] = node.identity.format_header()
+        if not node.peers.has_quorum():
+            response.headers[NO_QUORUM_HEADER] = "1"
 
     async def refuse_unknown_path(request: web.Request) -> web.StreamResponse:
         try:

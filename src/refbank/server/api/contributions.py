@@ -15,7 +15,7 @@ from refbank.errors import (
     OverloadedError,
     ReviewError,
 )
-from refbank.protocol.ledger import ContributionQuery, Receipt, Retraction
+from refbank.protocol.ledger import ContributionQuery, MergeProgress, Receipt, Retraction
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
     MAX_CONTRIBUTION_ROW_COUNT,
@@ -28,6 +28,7 @@ from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, parse_batch_ids
 from refbank.scoring.scorer import check_extractor
+from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     RESERVATION_KEY,
@@ -78,6 +79,9 @@ class ContributionApi:
                 "POST", collection, self.submit_contribution, CONTRIBUTORS, "group", _MAX_BODY_BYTES
             ),
             Endpoint("GET", PART_TYPE + "/admission", self.check_admission, CONTRIBUTORS, "group"),
+            Endpoint(
+                "GET", PART_TYPE + "/merge-progress", self.get_merge_progress, EVERYONE, "group"
+            ),
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
             Endpoint("PUT", item + "/retraction", self.retract_contribution, CONTRIBUTORS, "group"),
             Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
@@ -140,6 +144,13 @@ class ContributionApi:
             archive, request[CREDENTIAL_KEY].subject, query.row_count
         )
         return create_json_response(query)
+
+    async def get_merge_progress(self, request: web.Request) -> web.Response:
+        name, merges = request.match_info["part_type"], self._node.merges
+        progress, merger = merges.get_progress(name), merges.find_other_merger(name)
+        if progress is None and merger is not None and FORWARDED_HEADER not in request.headers:
+            return await forward_request(self._node, request, [merger], memoryview(b""))
+        return create_json_response(progress or MergeProgress())
 
     async def get_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, WaitQuery)

@@ -48,7 +48,8 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
         return buffer
     if (reservation := request.get(RESERVATION_KEY)) is not None:
         await reservation.reserve_bytes(estimate_slack_bytes(len(buffer)))
-    if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
+    expects_continue = request.headers.get("Expect", "").lower() == "100-continue"
+    if expects_continue and request.version >= (1, 1) and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     with contextlib.closing(Deadline()) as deadline, deadline:
         deadline.record_bytes(0)

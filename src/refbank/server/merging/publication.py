@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import logging
 import time
 from collections import defaultdict
@@ -12,7 +13,7 @@ from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import Receipt
+from refbank.protocol.ledger import MergeProgress, Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
@@ -24,6 +25,7 @@ from refbank.server.ledger.tail import Tail
 from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
+from refbank.server.merging.progress import create_progress, create_tree_progress
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
@@ -58,7 +60,7 @@ class Publication:
         self._merged = Tail()
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
-        self.is_committing = False
+        self.is_committing, self.merge_progress = False, MergeProgress()
         self.compaction: Compaction | None = None  # the one that this version adopts
 
     def _log_step(self, step: str, **details: int) -> None:
@@ -218,11 +220,18 @@ class Publication:
             ):
                 segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
                 bank_blobs = [base.digest, *segments] if base else []
+                finished_counts, task_count = itertools.count(), tree.count_tasks()
+
+                def advance_progress() -> None:
+                    self.merge_progress = create_tree_progress(next(finished_counts), task_count)
+
+                advance_progress()
                 task_outputs = await services.tree_runner.run_tree(
-                    archive, tree, bank_blobs, self._head_version
+                    archive, tree, bank_blobs, self._head_version, advance_progress
                 )
         self._log_step("ran the merge tree", row_count=new.row_count)
         trigger_failpoint("publish-after-tree")
+        self.merge_progress = create_progress("certifying")
         may_compact = await self._reserve_bases(new)
         draft: Manifest = await archive.fetcher.run_with_blobs(
             lambda: services.workers.run_function(
@@ -247,12 +256,14 @@ class Publication:
 
     async def _distribute_draft(self, draft: Manifest) -> list[str]:
         """Return the result of `Archive.replicate_blobs`."""
+        self.merge_progress = create_progress("replicating")
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
         reset_keys = await self._archive.replicate_blobs(
             digests, self._head_version, wait_for_all=True
         )
         self._log_step("replicated a draft")
         trigger_failpoint("publish-after-replication")
+        self.merge_progress = create_progress("loading")
         await self._services.placement.stage_version(draft)
         self._log_step("staged a draft")
         trigger_failpoint("publish-after-staging")

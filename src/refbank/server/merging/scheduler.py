@@ -7,6 +7,8 @@ import functools
 import time
 
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.ledger import MergeProgress
+from refbank.protocol.messages import Member
 from refbank.server.admission.backlog import Backlog, PendingWork
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
@@ -28,6 +30,18 @@ class MergeScheduler:
         self._services, self._archives, self._backlog = services, archives, backlog
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
+        self._publications: dict[str, Publication] = {}  # the running ones, by part type
+
+    def get_progress(self, name: str) -> MergeProgress | None:
+        """Return None unless this node is merging the part type."""
+        return self._publications[name].merge_progress if name in self._publications else None
+
+    def find_other_merger(self, name: str) -> Member | None:
+        if (work := self._backlog.pending.get(name)) is None or work.lease is None:
+            return None
+        node_id = work.lease.value.decode().partition("/")[0]
+        group = self._catalog.list_group(self._catalog.part_types[name].group)
+        return next((m for m in group if m.node_id == node_id and m != self._peers.member), None)
 
     def _should_start(self, name: str, work: PendingWork) -> bool:
         part_type = self._catalog.part_types.get(name)
@@ -63,6 +77,7 @@ class MergeScheduler:
             return
         trigger_failpoint("publish-after-lease")
         publication = Publication(self._services, archive, lease, self._backlog)
+        self._publications[name] = publication
         merge = asyncio.create_task(publication.publish_version())
         renewal = asyncio.create_task(lease.renew_until_lost())
         try:
@@ -75,6 +90,7 @@ class MergeScheduler:
                 await merge
         finally:
             has_failed = merge.done() and not merge.cancelled() and merge.exception() is not None
+            del self._publications[name]
             merge.cancel()
             renewal.cancel()
             # One attempt, so that a compaction that fails a publication cannot fail the next one.

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import Counter
+from collections.abc import Callable
 
 import msgspec
 
@@ -63,7 +64,12 @@ class TreeRunner:
         return output
 
     async def run_tree(
-        self, archive: Archive, tree: TaskTree, bank_blobs: list[str], head_version: int
+        self,
+        archive: Archive,
+        tree: TaskTree,
+        bank_blobs: list[str],
+        head_version: int,
+        on_task_end: Callable[[], None],
     ) -> list[str]:
         """Run all tasks; return their outputs in post-order, stored on this node."""
         own = self._peers.member
@@ -109,6 +115,7 @@ class TreeRunner:
             )
             async with slots:
                 output = await dispatch_task(request)
+            on_task_end()
             return [*(digest for outputs in children for digest in outputs), output]
 
         return await run_subtree(tree)

@@ -137,12 +137,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("features_directory", type=Path)
     parser.add_argument("--split-count", type=int, default=5)
+    parser.add_argument("--first-seed", type=int, default=5, help="0 to 4 chose the constants")
     options = parser.parse_args()
     logging.disable(logging.WARNING)
     dimension = np.load(options.features_directory / "tile_normal.npy", "r").shape[-1]
     with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "cluster"), 1) as cluster:
         client = cluster.create_client()
-        for seed in range(options.split_count):
+        for seed in range(options.first_seed, options.first_seed + options.split_count):
             part_type = client.create_part_type(f"split-{seed}", dimension, CAPACITY)
             with Station(
                 client,

@@ -1,3 +1,4 @@
+import socket
 import subprocess
 import sys
 import threading
@@ -8,6 +9,8 @@ import psutil
 import pytest
 
 from refbank import errors
+from refbank.deployment.topology import choose_listen_host
+from refbank.system.sockets import create_listener
 from refbank.testing import LocalCluster, NodeSpec
 
 
@@ -131,3 +134,11 @@ def test_nodes_die_with_their_killed_owner(tmp_path):
         assert len(list_processes(tmp_path)) >= 4
         owner.kill()
     wait_until(lambda: not list_processes(tmp_path))
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
+def test_a_node_with_a_dns_name_listens_on_both_ip_versions():
+    with create_listener(choose_listen_host("node-0.example"), 0) as listener:
+        for host in ("127.0.0.1", "::1"):
+            with socket.create_connection((host, listener.getsockname()[1])):
+                listener.accept()[0].close()

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from cryptography import x509
 from prometheus_client.parser import text_string_to_metric_families
 
 from refbank.deployment import certificates
@@ -161,6 +162,10 @@ def test_a_rolling_restart_applies_renewed_certificates(tmp_path, monkeypatch):
             cluster.wait_until_ready()
             client.create_part_type(f"door-{index}", dimension=4, timeout_seconds=120)
             assert count_remaining_days(endpoint) == 3650
+
+    subprocess.run([*command, "--days", "800"], check=True)
+    renewed = x509.load_pem_x509_certificate((tmp_path / "nodes/node-0/node.crt").read_bytes())
+    assert (renewed.not_valid_after_utc - renewed.not_valid_before_utc).days == 801
 
     foreign_certificate = certificates.create_authority().certificate
     (tmp_path / "nodes/node-0/node.crt").write_bytes(foreign_certificate)

@@ -1,5 +1,6 @@
 """The acknowledgement hold, cancellation and cost sampling on a running cluster."""
 
+import contextlib
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -8,6 +9,7 @@ import numpy as np
 import psutil
 import pytest
 
+from refbank import Client
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.testing import LocalCluster
 
@@ -119,3 +121,25 @@ def test_a_node_samples_a_large_backlog_and_admits_what_is_cheap(cluster):
     version = client.wait_until_published(receipts[-1])
     assert client.get_manifest("hood", version).row_count == 8
     assert "sampled merge costs" in cluster.get_log_path(0).read_text()
+
+
+def test_every_node_reports_the_progress_of_a_merge(tmp_path):
+    (failpoints := tmp_path / "failpoints").mkdir()
+    (failpoints / "draft-before-manifest.stop").touch()
+    environment = {FAILPOINT_DIRECTORY_VARIABLE: str(failpoints)}
+    with LocalCluster(tmp_path / "cluster", 3, environment=environment) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", dimension=8, capacity=100)
+        assert client.get_merge_progress("door").fraction == 0
+        receipt = client.submit_contribution(
+            "door", create_noise(500, 8, 0), station_id="s1", sequence=1
+        )
+        worker, deadline = wait_until_stopped(failpoints), time.monotonic() + 60
+        for endpoint in cluster.endpoints:
+            with Client([endpoint], cluster.admin_token) as other:
+                while (progress := other.get_merge_progress("door")).step != "certifying":
+                    assert time.monotonic() < deadline, progress
+                assert 0 < progress.fraction < 1
+        with contextlib.suppress(psutil.NoSuchProcess):  # A node kills a worker that stays stopped.
+            worker.resume()
+        client.wait_until_published(receipt)

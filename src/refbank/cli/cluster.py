@@ -181,7 +181,7 @@ def renew_certificates(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     days: Annotated[
         int,
-        typer.Option(min=2, max=NODE_LIFETIME.days, help="Lifetime. Safari accepts at most 825."),
+        typer.Option(min=1, max=NODE_LIFETIME.days, help="From now; at most 823 for Safari."),
     ] = NODE_LIFETIME.days,
     as_json: JsonOption = False,
 ) -> None:

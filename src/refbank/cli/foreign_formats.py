@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 _TORCH_LEGACY_MAGIC = b"\x80\x02\x8a\x0al\xfc\x9cF\xf9 j\xa8P\x19"
-_FAISS_MAGIC = re.compile(rb"I(x[A-Z]\w|w[A-Z]\w|v[A-Z]\w|[HN][NS]\w)[^\0][\0-\x10]\0\0", re.DOTALL)
+# A type code of four letters, and the dimension as int32.
+_FAISS_MAGIC = re.compile(rb"I(x[A-Z]\w|w[A-Z]\w|v[A-Z]\w|[HN][NS]\w).[\0-\x10]\0\0", re.DOTALL)
 _NUMBER_TABLE = re.compile(r"^[ \t\"]*[-+]?\.?\d[-+.\deE\" ]*([,;\t ])[-+.\deE\",;\t ]*\r?$", re.M)
 _TEXT_SAMPLE_BYTES = 2**18
 _PICKLE_WARNING = "which can run code when it is loaded"

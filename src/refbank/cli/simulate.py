@@ -43,6 +43,18 @@ def _write_report(recording: Recording, output_directory: Path, as_json: bool) -
         raise typer.Exit(1)
 
 
+def _read_scenario(path: Path) -> Scenario:
+    """Relative feature files are relative to the scenario, like paths in other configurations."""
+    scenario = read_config_file(path, Scenario)
+    if scenario.normal_file is None or scenario.defective_file is None:
+        return scenario
+    return msgspec.structs.replace(
+        scenario,
+        normal_file=str(path.parent / scenario.normal_file),
+        defective_file=str(path.parent / scenario.defective_file),
+    )
+
+
 def run_simulate_command(
     recording_paths: Annotated[
         list[Path] | None,
@@ -83,7 +95,7 @@ def run_simulate_command(
         _write_report(recording, output_directory, as_json)
         return
     scenario = override_scenario(
-        read_config_file(scenario_path, Scenario) if scenario_path else Scenario(),
+        _read_scenario(scenario_path) if scenario_path else Scenario(),
         profile=profile,
         station_count=station_count,
         part_type_count=part_type_count,

@@ -69,7 +69,7 @@ def _create_builder(
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - _MAX_CLOCK_SKEW)
-        .not_valid_after(now - _MAX_CLOCK_SKEW + lifetime)
+        .not_valid_after(now + lifetime)
         .add_extension(constraints, critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
@@ -99,7 +99,7 @@ def _sign_node_certificate(
     subject: x509.Name,
     public_key: CertificatePublicKeyTypes,
     names: Iterable[x509.GeneralName],
-    lifetime: timedelta = NODE_LIFETIME,
+    lifetime: timedelta,
 ) -> x509.Certificate:
     authority_key = serialization.load_pem_private_key(authority.private_key, password=None)
     assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
@@ -119,7 +119,9 @@ def issue_node_certificate(authority: KeyPair, node_id: str, hosts: Iterable[str
     """Return a certificate for `hosts` and loopback, valid for TLS servers and TLS clients."""
     key = ec.generate_private_key(ec.SECP256R1())
     names = map(_create_alternative_name, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS]))
-    certificate = _sign_node_certificate(authority, _create_name(node_id), key.public_key(), names)
+    certificate = _sign_node_certificate(
+        authority, _create_name(node_id), key.public_key(), names, NODE_LIFETIME
+    )
     return _encode_key_pair(certificate, key)
 
 

@@ -15,15 +15,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.station.inspection.threshold_rule import compute_limit_factor
 from refbank.vectors import Vectors
 
 MAX_PART_DISTANCE = 2.0  # 1 is the distance of a calibration part at _QUANTILE
 _QUANTILE = 0.9  # Up to a tenth of the calibration parts can be arbitrary.
 _MIN_SPREAD_RATIO = 0.85  # to the smallest spread of a calibration part
 _BLANK_SPREAD_RATIO = 0.4  # to the median spread; such a calibration part sets no limit
-# Few calibration parts and few patches give noisy estimates, so their limits are wider.
-_FULL_PART_COUNT, _PART_COUNT_NOISE = 99, 8.0
-_PATCH_COUNT_NOISE = 2.4
+_PATCH_COUNT_NOISE = 2.4  # The spread of few patches is noisy, so their limit is lower.
 _CHUNK_VALUE_COUNT = 2**15  # keeps the temporary array in the cache
 
 
@@ -93,7 +92,7 @@ def fit_part_model(summaries: Sequence[PartSummary], exclude_outliers: bool) -> 
     scale = np.maximum(scale, min_scale or math.inf)
     distances = np.linalg.norm((means - center) / scale, axis=1)
     unit = max(np.quantile(distances, _QUANTILE), np.linalg.norm(standard_error / scale)) or 1.0
-    unit *= 1 + _PART_COUNT_NOISE * max(0.0, 1 / len(summaries) - 1 / _FULL_PART_COUNT)
+    unit *= compute_limit_factor(len(summaries))
     if exclude_outliers:
         spreads = spreads[distances <= MAX_PART_DISTANCE * unit]
         spreads = spreads[spreads >= _BLANK_SPREAD_RATIO * np.median(spreads)]

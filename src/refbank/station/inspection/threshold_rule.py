@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 
-# A score is an outlier if it exceeds the median by a factor times the distance from the median to
-# a quantile. The second pair still works if up to a quarter of the parts are outliers.
-# journal/station-outliers.md has the measurements.
-_EXCESS_FACTOR_BY_QUANTILE = {0.9: 2.25, 0.75: 8.0}
+# A score is an outlier if it exceeds the median by this many times the distance from the median to
+# the upper quartile. journal/station-outliers.md has the measurements.
+_MAX_SCORE_EXCESS = 5.5
+_FULL_PART_COUNT, _PART_COUNT_NOISE = 99, 8.0
 
 
 class Calibration(msgspec.Struct, frozen=True, kw_only=True):
@@ -76,10 +76,14 @@ def compute_threshold_rank(
     return max(1, math.floor(rate * (part_count - outlier_count + 1)))
 
 
+def compute_limit_factor(part_count: int) -> float:
+    """Few calibration parts give noisy quantiles, so the limits that follow from them are wider."""
+    return 1 + _PART_COUNT_NOISE * max(0.0, 1 / part_count - 1 / _FULL_PART_COUNT)
+
+
 def find_high_scores(scores: NDArray[np.floating[Any]]) -> NDArray[np.bool_]:
     """Return a mask of the parts that score far above the others: at most a quarter of them."""
-    median, max_score = np.median(scores), math.inf
-    for quantile, factor in _EXCESS_FACTOR_BY_QUANTILE.items():
-        if (excess := np.quantile(scores, quantile) - median) > 0:
-            max_score = min(max_score, median + factor * excess)
-    return scores > max_score
+    median, upper_quartile = np.quantile(scores, [0.5, 0.75])
+    # If most scores are equal, as for copies of one image, their range is unknown.
+    max_excess = _MAX_SCORE_EXCESS * (upper_quartile - median) or math.inf
+    return np.asarray(scores > median + max_excess * compute_limit_factor(len(scores)))

@@ -24,7 +24,7 @@ def open_station(tmp_path):
         client = Mock(Client)
         client.get_cluster_identity.return_value = client.fetch_cluster_identity.return_value = None
         client.get_confirmation_time.return_value = None
-        client.get_part_type.return_value.dimension = 4
+        client.get_part_type.return_value = SimpleNamespace(dimension=4, part_type_id="p")
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
             client.get_manifest.side_effect = UnavailableError("no quorum")

@@ -267,6 +267,11 @@ def test_curl_example_and_explanation(service, line):
     assert text.startswith("The part passed") and "p01-s08" in text
 
 
+def test_api_offers_every_method_of_station():
+    names = {name for name in vars(Station) if not name.startswith("_")} - {"close"}
+    assert names <= {operation.handler.__name__ for operation in OPERATIONS}
+
+
 def test_file_offers_every_option_of_station(tmp_path):
     (path := tmp_path / "station.toml").write_text(EXAMPLE_CONFIG + "thread_count = 2\n")
     config = read_service_config(path)

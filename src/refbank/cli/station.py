@@ -109,8 +109,16 @@ def _print_explanation(explanation: Explanation) -> None:
             "Row withdrawn": explanation.verdict.nearest_vector_id
             in contribution.withdrawn_vector_ids,
             "Row acknowledged": format_time(contribution.receipt.acknowledged_at),
-            "Row retracted": contribution.retraction and contribution.retraction.reason,
         }
+        if (origin := contribution.origin) is not None:
+            fields |= {
+                "Row's batch": origin.batch_id,
+                "Row's part": origin.part_id,
+                "Row's patch": origin.patch_index,
+                "Row approved": format_time(origin.approved_at),
+            }
+        is_withdrawn = record.nearest_vector_id in contribution.withdrawn_vector_ids
+        fields["Row removed since"] = is_withdrawn or contribution.retraction is not None
     elif explanation.trace_error is not None:
         fields["Row's origin"] = f"unknown: {explanation.trace_error}"
     print(format_value(explanation.summary))

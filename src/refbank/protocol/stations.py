@@ -34,6 +34,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     session_id: Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]  # random for each open Station
     version: _Version | None = None  # the station's floor
+    part_type_id: Annotated[str, Meta(max_length=100)] | None = None
     needs_recalibration: bool = False
     has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now

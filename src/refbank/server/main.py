@@ -4,12 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import ctypes
 import faulthandler
 import functools
 import gc
 import os
-import platform
 import resource
 import signal
 import socket
@@ -35,6 +33,7 @@ from refbank.server.logs import configure_logging
 from refbank.server.node import Node
 from refbank.server.rejoin.tasks import run_until_first_ends
 from refbank.system.files import lock_directory
+from refbank.system.memory import reuse_request_buffers
 from refbank.system.sockets import create_listener
 
 _DRAIN_SECONDS = 1.0
@@ -44,7 +43,6 @@ _OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
 # libuv accepts one connection for each listener in an iteration of the event loop. With one
 # listener, a busy node leaves new connections waiting for seconds (journal/replica-choice.md).
 _LISTENER_COUNT = 16
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def _configure_process() -> None:
@@ -54,11 +52,7 @@ def _configure_process() -> None:
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(OSError, ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    if platform.libc_ver()[0] == "glibc":
-        # Request buffers are then reused instead of being mapped and zeroed for each request.
-        libc = ctypes.CDLL(None)
-        libc.mallopt(_M_MMAP_THRESHOLD, 16 * 2**20)
-        libc.mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
+    reuse_request_buffers()
     # A scoring thread needs the GIL between kernels; the default would make it wait 5 ms.
     sys.setswitchinterval(0.0005)
 

@@ -585,6 +585,7 @@ class Station:
         unconfirmed_ids = list(self._reference_set.list_unconfirmed_batches())
         report = StationReport(
             session_id=session_id,
+            part_type_id=self._bank.part_type_id,
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),
             has_shared_id=self._has_foreign_uploads,

@@ -3,12 +3,15 @@
 import contextlib
 import ctypes
 import os
+import platform
 import sys
 from pathlib import Path
 
 import psutil
 
 from refbank.system.cgroups import read_memory_limits
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def _read_machine_memory() -> tuple[int, int]:
@@ -33,6 +36,14 @@ def prefer_as_oom_victim() -> None:
     """Ask Linux to kill this process before others when the memory is exhausted."""
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text("1000")
+
+
+def reuse_request_buffers() -> None:
+    """Have glibc keep freed buffers, instead of mapping and zeroing new ones for each request."""
+    if platform.libc_ver()[0] == "glibc":
+        libc = ctypes.CDLL(None)
+        libc.mallopt(_M_MMAP_THRESHOLD, 16 * 2**20)
+        libc.mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
 
 
 def release_free_memory() -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
+from typing import Any, TypeVar
 
 from refbank.client.calls.base import create_message
 from refbank.client.calls.scoring import ScoringCalls
@@ -22,11 +23,24 @@ from refbank.protocol.messages import (
     Tombstone,
 )
 
+T = TypeVar("T")
+
 RESIZE_TIMEOUT_SECONDS = 3600.0
 _POLL_SECONDS = 0.25
 
 
 class PartTypeCalls(ScoringCalls, VersionCalls):
+    async def _request_change(
+        self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any
+    ) -> T:
+        """Like `_request`. An older node's NotFoundError would read as a missing part type."""
+        try:
+            return await self._request(method, path, response_type, timeout_seconds, **options)
+        except NotFoundError as error:
+            if "no endpoint matches" in str(error):
+                raise ConflictError(f"upgrade every node to 0.4.0 or later: {error}") from error
+            raise
+
     async def create_part_type(
         self,
         name: str,
@@ -92,7 +106,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message = create_message(CapacityRequest, capacity=capacity)
         path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds
         seconds = min(timeout_seconds, TIMEOUT)
-        part_type = await self._request("PUT", path, PartType, seconds, message=message)
+        part_type = await self._request_change("PUT", path, PartType, seconds, message=message)
         while True:
             try:
                 head = await self.get_manifest(name, timeout_seconds=seconds)
@@ -117,7 +131,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
 
     async def retire_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
         """Stop uploads and scoring, and unload the bank. All stored data stays."""
-        return await self._request(
+        return await self._request_change(
             "PUT", format_path(name, "retirement"), PartType, timeout_seconds
         )
 
@@ -126,7 +140,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
     ) -> PartType:
         """Undo `retire_part_type`."""
         path = format_path(name, "retirement")
-        return await self._request("DELETE", path, PartType, timeout_seconds)
+        return await self._request_change("DELETE", path, PartType, timeout_seconds)
 
     async def delete_part_type(
         self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
@@ -139,7 +153,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             part_type = await self.get_part_type(name, timeout_seconds=timeout_seconds)
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id}
-        return await self._request(
+        return await self._request_change(
             "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
         )
 

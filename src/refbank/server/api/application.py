@@ -38,6 +38,7 @@ from refbank.server.api.requests import (
     RESERVATION_KEY,
     check_body_size,
     create_json_response,
+    defer_continue,
     get_large_body,
     read_body,
     send_response,
@@ -176,10 +177,6 @@ def _close_if_unauthenticated(
     return response
 
 
-async def _defer_continue(_: web.Request) -> None:
-    """`read_body` answers "Expect: 100-continue", once the request has passed its checks."""
-
-
 def list_endpoints(node: Node) -> list[Endpoint]:
     apis = (
         ShardScoreApi,
@@ -228,11 +225,11 @@ def create_application(node: Node) -> web.Application:
         is_scoring = endpoint.path in (SHARD_SCORES_PATH, PART_TYPE + "/scores")
         handler = _create_handler(node, endpoint, score_budget if is_scoring else other_budget)
         application.router.add_route(
-            endpoint.method, endpoint.path, handler, expect_handler=_defer_continue
+            endpoint.method, endpoint.path, handler, expect_handler=defer_continue
         )
     application.on_response_prepare.append(add_cluster_header)
     application.router.add_get("/health", get_health)
     application.router.add_route(
-        "*", "/{path:.*}", refuse_unknown_path, expect_handler=_defer_continue
+        "*", "/{path:.*}", refuse_unknown_path, expect_handler=defer_continue
     )
     return application

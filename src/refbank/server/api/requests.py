@@ -38,6 +38,10 @@ def check_body_size(request: web.Request, max_bytes: int) -> int:
     return max_bytes if size is None else size
 
 
+async def defer_continue(_: web.Request) -> None:
+    """`read_body` answers "Expect: 100-continue", once the request has passed its checks."""
+
+
 async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     """Copy the body once, into an aligned buffer. An oversized one is refused unread.
 

@@ -128,10 +128,15 @@ class StationApi:
         vectors = await archive.fetcher.read_locally(read_vectors, archive.store, ids)
         return create_array_response(vectors)
 
+    async def _find_reported_name(self, request: web.Request, report: StationReport) -> str:
+        """A station of a deleted part type must not count among those of the name's next one."""
+        name = request.match_info["part_type"]
+        return (await self._node.coordinator.find_part_type_by_id(name, report.part_type_id)).name
+
     async def send_station_report(self, request: web.Request) -> web.Response:
         _authorize_station(request, station_id := _get_station_id(request))
         report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
-        name = await self._find_part_type_name(request)
+        name = await self._find_reported_name(request, report)
         return create_json_response(await self._reports.add_report(name, station_id, report))
 
     async def relay_station_report(self, request: web.Request) -> web.Response:
@@ -140,7 +145,9 @@ class StationApi:
         _authorize_station(request, station_id := _get_station_id(request))
         report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
         token = request.headers["Authorization"].partition(" ")[2]
-        item = RelayedReport(await self._find_part_type_name(request), station_id, token, report)
+        item = RelayedReport(
+            await self._find_reported_name(request, report), station_id, token, report
+        )
         return create_json_response(self._node.report_batches.add_report(item))
 
     def _collect_relayed_report(self, item: RelayedReport) -> ReceivedReport:

@@ -17,7 +17,7 @@ import msgspec
 from aiohttp import web
 
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
-from refbank.server.api.requests import check_body_size
+from refbank.server.api.requests import check_body_size, read_body
 from refbank.station.audit.records import VerdictRecord
 from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.results import StationState, Verdict
@@ -53,11 +53,6 @@ def _get_options(query: ArrayQuery, *omitted_names: str) -> dict[str, Any]:
     return {k: v for k, v in msgspec.structs.asdict(query).items() if k not in omitted}
 
 
-async def _read_body(request: web.Request) -> bytes:
-    check_body_size(request, MAX_BODY_BYTES)
-    return await request.read()
-
-
 @dataclasses.dataclass(frozen=True)
 class StationApi:
     station: Station
@@ -68,7 +63,7 @@ class StationApi:
     async def inspect_part(self, request: web.Request, query: messages.InspectionQuery) -> Verdict:
         """Judge one part. Only the outcome "pass" releases it; any error means "not_inspected"."""
         started_at = time.perf_counter()
-        part = EncodedPart(await _read_body(request), query)
+        part = EncodedPart(await read_body(request, MAX_BODY_BYTES), query)
         options = _get_options(query, "include_distances")
         verdict = await asyncio.get_running_loop().run_in_executor(
             self.inspection_executor, functools.partial(self.station.inspect_part, part, **options)
@@ -88,7 +83,7 @@ class StationApi:
         self, request: web.Request, query: messages.ApprovalQuery
     ) -> messages.Approval:
         """Store one approved part durably. A repeated request stores another batch."""
-        patches = decode_body(await _read_body(request), query, "the body")
+        patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
         add_patches = self.station.add_approved_patches
         return messages.Approval(
             await asyncio.to_thread(add_patches, patches, **_get_options(query))
@@ -145,7 +140,7 @@ class StationApi:
         self, request: web.Request, query: messages.DefectPatchesQuery
     ) -> messages.Done:
         """Register a defective part that fails now. While it would pass, no part passes."""
-        patches = decode_body(await _read_body(request), query, "the body")
+        patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
         await asyncio.to_thread(self.station.add_known_defect, patches, **_get_options(query))
         return messages.Done()
 

@@ -12,14 +12,13 @@ from aiohttp import web
 
 from refbank.errors import (
     AuthenticationError,
-    InvalidInputError,
     NotFoundError,
     RefbankError,
     UnavailableError,
 )
 from refbank.server.api.error_responses import create_error_response
-from refbank.server.api.requests import parse_parameters
-from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation, StationApi
+from refbank.server.api.requests import defer_continue, parse_parameters
+from refbank.station.service.api import OPERATIONS, Operation, StationApi
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -46,8 +45,6 @@ def _convert_error(request: web.Request, error: Exception) -> RefbankError:
         return error
     if isinstance(error, web.HTTPNotFound | web.HTTPMethodNotAllowed):
         return NotFoundError(f"no endpoint matches {request.method} {request.path!r:.200}")
-    if isinstance(error, web.HTTPRequestEntityTooLarge):
-        return InvalidInputError(f"the body exceeds the limit of {MAX_BODY_BYTES} bytes")
     if isinstance(error, OSError):
         return UnavailableError(f"I/O error: {error}")
     logger.error("%s %r failed", request.method, request.path, exc_info=error)
@@ -73,8 +70,11 @@ def create_application(api: StationApi, token: str) -> web.Application:
                 response.headers["WWW-Authenticate"] = "Bearer"
             return response
 
-    application = web.Application(middlewares=[guard_request], client_max_size=MAX_BODY_BYTES)
+    application = web.Application(middlewares=[guard_request])
     for operation in OPERATIONS:
         handler = _create_handler(api, operation)
-        application.router.add_route(operation.method, operation.path, handler)
+        expect_handler = defer_continue if operation.body == "patches" else None
+        application.router.add_route(
+            operation.method, operation.path, handler, expect_handler=expect_handler
+        )
     return application

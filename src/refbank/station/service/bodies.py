@@ -55,7 +55,7 @@ def decode_body(body: bytes | memoryview, query: ArrayQuery, name: str) -> NDArr
 class EncodedPart:
     """An array-like that `inspect_part` decodes, so a malformed body gets an audited verdict."""
 
-    body: bytes
+    body: memoryview
     query: ArrayQuery
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:

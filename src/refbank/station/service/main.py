@@ -22,6 +22,7 @@ from refbank.station.service.application import create_application
 from refbank.station.service.config import ServiceConfig, provide_api_token
 from refbank.station.service.sync_schedule import run_syncs
 from refbank.station.station import INSPECTION_TIMEOUT_SECONDS, Station
+from refbank.system.memory import reuse_request_buffers
 
 _INSPECTION_THREAD_COUNT = 16
 # A verdict takes the GIL at each thread switch. During a sync, the default of 5 ms would apply.
@@ -81,6 +82,7 @@ async def _serve_until_stopped(api: StationApi, config: ServiceConfig) -> None:
 def run_service(config: ServiceConfig) -> None:
     """Serve until SIGTERM or SIGINT, then wait for a running sync or calibration."""
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    reuse_request_buffers()
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(Client.from_config(config.client_config))
         station = stack.enter_context(open_station(client, config))

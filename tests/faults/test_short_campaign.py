@@ -112,6 +112,12 @@ class TestForeignDisksAndRestores:
         assert_promises_hold(tmp_path, RunOptions(seed=12, node_count=3), fault_names)
 
 
+class TestSnapshotsAndWithdrawals:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["kill@station-after-withdrawal-write", "restore_snapshots_of_all_nodes"]
+        assert_promises_hold(tmp_path, RunOptions(seed=15, node_count=3), fault_names)
+
+
 class TestStationReplicas:
     def test_promises_hold(self, tmp_path):
         fault_names = [

@@ -16,6 +16,7 @@ from refbank.testing.faults import (
     replica_faults,
     retraction_faults,
     review_faults,
+    snapshot_faults,
     station_faults,
 )
 from refbank.testing.faults.failpoint_faults import interrupt_at_failpoint, list_failpoints
@@ -126,6 +127,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     groups: list[tuple[list[Fault], bool]] = [
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], options.previous_release is None),
+        ([snapshot_faults.restore_snapshots_of_all_nodes], options.previous_release is None),
         (_ETCD_FAULTS, has_etcd),
         (_SQLITE_FAULTS, not has_etcd and options.previous_release is None),
         (_NETWORK_FAULTS, options.is_sandboxed),

@@ -44,6 +44,10 @@ def reinstall_storage_nodes(cluster: LocalCluster, indices: Sequence[int]) -> No
         cluster.kill_node(index)
         replace_content(cluster.get_data_directory(index))
         (cluster.get_data_directory(index) / BOOTSTRAP_MARKER_NAME).touch()
+    delete_sqlite_files(cluster)
+
+
+def delete_sqlite_files(cluster: LocalCluster) -> None:
     for path in cluster.directory.path.glob("metadata*"):
         if path.is_dir():
             shutil.rmtree(path)
@@ -133,7 +137,7 @@ def _run_command(testbed: FaultTestbed, *arguments: str | Path) -> None:
         raise audit.PromiseError("restore", f"refbank {arguments[0]} failed: {result.stderr}")
 
 
-def _create_unrecorded_client(testbed: FaultTestbed, indices: Sequence[int], token: str) -> Client:
+def create_unrecorded_client(testbed: FaultTestbed, indices: Sequence[int], token: str) -> Client:
     endpoints = [testbed.cluster.endpoints[index] for index in indices]
     return Client(endpoints, token, ca_certificate=testbed.cluster.ca_certificate)
 
@@ -152,7 +156,7 @@ def _record_restore(
 ) -> None:
     """`versions` are the heads from before the backup."""
     with (
-        _create_unrecorded_client(testbed, testbed.voters, testbed.cluster.admin_token) as client,
+        create_unrecorded_client(testbed, testbed.voters, testbed.cluster.admin_token) as client,
         audit.require_success("restore", "listing the manifests"),
     ):
         for entry in read_backup_index(backup_directory).entries:
@@ -174,7 +178,7 @@ def _record_restore(
 def _expect_adoption(testbed: FaultTestbed, index: int, revoked_token: str) -> None:
     """Once the node counts as up, it refuses a token that only the restored cluster revoked."""
     testbed.expect_recovery([index])
-    client = _create_unrecorded_client(testbed, [index], revoked_token)
+    client = create_unrecorded_client(testbed, [index], revoked_token)
     with client, contextlib.suppress(AuthenticationError):
         client.list_part_types(timeout_seconds=_TIMEOUT_SECONDS)
         raise audit.PromiseError("restore", f"node-{index} accepts a revoked token")

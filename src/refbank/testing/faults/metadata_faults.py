@@ -75,7 +75,7 @@ def _expect_refusal(testbed: FaultTestbed, indices: Sequence[int]) -> None:
     testbed.kill_nodes(indices)
 
 
-def _recover_cluster(testbed: FaultTestbed, index: int) -> None:
+def run_recovery(testbed: FaultTestbed, index: int) -> RecoveryReport:
     command = [sys.executable, "-m", "refbank", "cluster", "recover", "--yes", "--json"]
     result = subprocess.run(
         [*command, "--config", str(testbed.cluster.get_config_path(index))], capture_output=True
@@ -84,6 +84,11 @@ def _recover_cluster(testbed: FaultTestbed, index: int) -> None:
         raise audit.PromiseError("recovery", f"the command failed: {result.stderr.decode()}")
     report = msgspec.json.decode(result.stdout, type=RecoveryReport)
     logger.info("node-%d recovered the cluster: %s", index, report)
+    return report
+
+
+def _recover_cluster(testbed: FaultTestbed, index: int) -> None:
+    report = run_recovery(testbed, index)
     if report.dropped_contribution_ids or report.incomplete_part_types:
         raise audit.PromiseError("P1", f"a minority of disks was lost, but the result is {report}")
     for name, version in report.versions.items():

@@ -221,6 +221,7 @@ class Restore(_Event, frozen=True, kw_only=True):
     version_before_backup: int  # a head that was read before the backup started
     backup_version: int
     first_version: int  # the one that follows `backup_version`
+    keeps_reviews: bool = False  # The backup is a snapshot of all nodes, with their rejections.
 
     @property
     def last_version(self) -> int:

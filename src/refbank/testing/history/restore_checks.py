@@ -16,6 +16,7 @@ from refbank.testing.history.events import (
     Recovery,
     Restore,
     RetractionCall,
+    ReviewCall,
     Score,
     Snapshot,
     Submission,
@@ -24,8 +25,11 @@ from refbank.testing.history.events import (
 from refbank.testing.history.model import PartTypeHistory, Violation
 
 
-def _list_surviving_events(events: Sequence[PartTypeEvent], version: int) -> list[PartTypeEvent]:
-    """Return the events that still bind a cluster that restored `version`."""
+def _list_surviving_events(
+    events: Sequence[PartTypeEvent], restore: Restore
+) -> list[PartTypeEvent]:
+    """Return the events that still bind the restored cluster."""
+    version = restore.backup_version
     snapshots = [e for e in events if isinstance(e, Snapshot) and e.manifest.version <= version]
     listed_ids = {listed.contribution_id for s in snapshots for listed in s.contributions}
 
@@ -37,6 +41,8 @@ def _list_surviving_events(events: Sequence[PartTypeEvent], version: int) -> lis
                 return event.receipt.contribution_id in listed_ids
             case RetractionCall() | WithdrawalCall():  # A station may repeat a lost one.
                 return not event.is_acknowledged
+            case ReviewCall():
+                return restore.keeps_reviews and event.decision == "reject"
             case Restore() | Recovery():
                 return event.first_version <= version
         return isinstance(event, Submission)
@@ -49,7 +55,7 @@ def split_periods(events: Sequence[PartTypeEvent]) -> list[PartTypeHistory]:
     periods: list[list[PartTypeEvent]] = [[]]
     for event in events:
         if isinstance(event, Restore):
-            periods.append(_list_surviving_events(periods[-1], event.backup_version))
+            periods.append(_list_surviving_events(periods[-1], event))
         periods[-1].append(event)
     return [PartTypeHistory(period) for period in periods]
 

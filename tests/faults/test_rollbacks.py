@@ -148,16 +148,24 @@ def test_running_station_stops_publishing_and_repairs_the_recovery(
     assert factory.score_defect() > 1 and not factory.list_rollbacks()
 
 
-def test_station_that_opens_after_its_number_was_reused_proves_the_rollback(factory):
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_station_that_opens_after_its_number_was_reused_passes_nothing(factory, scoring):
     factory.take_snapshot()
+    parts = RNG.normal(size=(19, 10, 8))
     lost_version = factory.publish_vectors()
-    with factory.open_station() as station:
+    with factory.open_station(scoring) as station:
+        station.calibrate_threshold(parts, 0.1)
         assert station.inspect_part(DEFECT).version == lost_version
+        part = min(parts, key=lambda part: station.inspect_part(part).score)
+        assert station.inspect_part(part).outcome == "pass"
     factory.restore_snapshot()
     while factory.publish_vectors() <= lost_version:
         pass
-    with factory.open_station():
+    with factory.open_station(scoring) as station:
         wait_until(factory.list_rollbacks)
+        wait_until(lambda: "may lack retractions" in (station.inspect_part(part).reason or ""))
+        factory.recover_cluster()
+        wait_until(lambda: station.inspect_part(part).outcome == "pass")
 
 
 def test_pending_contribution_is_published_only_by_the_recovery(factory):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, UnavailableError
-from refbank.protocol.heads import SignedHead, read_statement
+from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.retractions import RetractionLog
@@ -71,7 +71,8 @@ class HeadTracker:
         self._replica_head: tuple[float, SignedHead] | None = None  # with its monotonic time
         self._adopted: tuple[int, str | None] = (0, None)  # a version and its previous digest
         # `adopt_version` does not wait for versions up to this one.
-        self._released_version = read_statement(self._heads[-1]).version if self._heads else 0
+        self._released_version = read_statement(self._heads[0]).version if self._heads else 0
+        self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._needs_check = self._is_requested = True
         self._is_stopping = False
         self._thread = threading.Thread(target=self._run_loop, name="refbank-heads", daemon=True)
@@ -89,14 +90,17 @@ class HeadTracker:
         """Take a head from the replica's source. Never waits for the network or the disk."""
         with self._changed:
             self._replica_head = (time.monotonic(), head)
-            if self._heads and is_behind(head, self._heads[-1]) and not self._needs_check:
+            if self._heads and is_behind(head, self._heads[-1]) and self._lost is None:
                 self._needs_check = self._is_requested = True
                 self._changed.notify_all()
 
     def adopt_version(
         self, version: int, timeout_seconds: float, previous_digest: str | None = None
     ) -> None:
-        """Wait up to `timeout_seconds`, once for each version, until its retractions are stored."""
+        """Wait up to `timeout_seconds`, once for each version, until its retractions are stored.
+
+        After an outage or a restart, also wait until the cluster has checked the earlier heads.
+        """
         if version <= self._released_version:
             return
         with self._changed:
@@ -114,6 +118,13 @@ class HeadTracker:
     def check_history(self, timeout_seconds: float) -> None:
         """Raise UnavailableError if the cluster has lost a version that the station adopted."""
         self._update_state(timeout_seconds, needs_check=True)
+
+    def describe_divergence(self, version: int, digest: str) -> str | None:
+        """Return why no part may pass on this version: it replaces one that the cluster has lost,
+        so it may have rows that the station knows to be retracted."""
+        if (lost := self._lost) is None or version < lost[0].version or digest == lost[0].digest:
+            return None
+        return f"version={version} may lack retractions: {lost[1]}"
 
     def _run_loop(self) -> None:
         has_failed = False
@@ -155,23 +166,35 @@ class HeadTracker:
     def _update_state(self, timeout_seconds: float, *, needs_check: bool = False) -> None:
         with self._update_lock:
             self._needs_check |= needs_check
-            (version, previous_digest), head = self._adopted, None
+            version, previous_digest = self._adopted
             try:
-                observed = self._fetch_head(version, timeout_seconds)
-                if self._client.get_cluster_identity() != self._binding.identity:
-                    self._binding.check_cluster(timeout_seconds)
-                head, statement = observed, read_statement(observed) if observed else None
-                if statement is None or statement.version != version:
-                    previous_digest = None
-                self.retractions.record_version(version, statement, timeout_seconds)
+                self._record_head(version, previous_digest, timeout_seconds)
+                with contextlib.suppress(NotFoundError):  # from a node of release 0.3.0
+                    self._check_heads(timeout_seconds)
+            except Exception:
+                self._needs_check = True  # Snapshots are restored during an outage.
+                raise
             finally:
                 self._release_version(version)
-                if head is not None:
-                    self._store_heads(add_head(self._heads, head, previous_digest))
-            if self._heads and (head is None or is_behind(head, self._heads[-1])):
-                self._needs_check = True
-            with contextlib.suppress(NotFoundError):  # from a node of release 0.3.0
-                self._check_heads(timeout_seconds)
+
+    def _record_head(
+        self, version: int, previous_digest: str | None, timeout_seconds: float
+    ) -> None:
+        head = self._fetch_head(version, timeout_seconds)
+        if self._client.get_cluster_identity() != self._binding.identity:
+            self._binding.check_cluster(timeout_seconds)
+        if self._heads and (head is None or is_behind(head, self._heads[-1])):
+            self._needs_check = True
+        statement = read_statement(head) if head else None
+        if statement is None or statement.version != version:
+            previous_digest = None
+        try:
+            self.retractions.record_version(version, statement, timeout_seconds)
+            if not self._needs_check:
+                self._release_version(version)  # A verdict need not wait for the disk.
+        finally:
+            if head is not None:
+                self._store_heads(add_head(self._heads, head, previous_digest))
 
     def _check_heads(self, timeout_seconds: float) -> None:
         for head in self._heads[: None if self._needs_check else -1]:
@@ -179,11 +202,12 @@ class HeadTracker:
                 self._part_type, head, timeout_seconds=timeout_seconds
             )
             if check.outcome == "lost":
+                self._lost = (read_statement(head), check.message)
                 raise UnavailableError(check.message)
             if check.outcome == "obsolete":
                 self.retractions.repeat_retractions(timeout_seconds)
                 with self._changed:  # An adopted cluster numbers its versions from 1.
-                    self._adopted, self._released_version = (0, None), 0
+                    self._released_version = 0
             if check.outcome == "obsolete" or head != self._heads[-1]:
                 self._store_heads([other for other in self._heads if other != head])
-        self._needs_check = False
+        self._needs_check, self._lost = False, None

@@ -147,6 +147,9 @@ class Inspector:
             verdict = self.known_defects.check_verdict(
                 verdict, bank.limit_timeout(options), result.digest
             )
+        divergence = self.heads.describe_divergence(result.version, result.digest)
+        if divergence is not None and verdict.outcome == "pass":
+            verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         required_version = self.paths.get_status().required_version
         verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
         if self.floor.advance_version(result.version, result.digest):

@@ -82,6 +82,19 @@ def test_a_retraction_holds_in_every_later_restore(clientless_line, clusters):
         assert line.compute_distances(np.concatenate([resent, replaced])).min() > 2
 
 
+def test_a_backup_keeps_an_unmatched_retraction(clientless_line, clusters):
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "backup")
+    (receipt,) = clusters.sync_station(patches=defect)
+    clusters.restore_backup("backup")
+    result = line.client.retract_contribution(line.part_type, receipt.contribution_id, reason="r")
+    assert result.state == "unmatched"
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    assert clusters.sync_station()[0].contribution_id == receipt.contribution_id
+    assert line.compute_distances(defect) > 2
+
+
 def test_a_restore_discards_the_replica(clientless_line, clusters, monkeypatch):
     async def refuse_download(*_):
         raise errors.UnavailableError("the test blocks downloads")

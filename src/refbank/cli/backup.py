@@ -33,6 +33,7 @@ from refbank.protocol.identity import (
     compute_authority_digest,
     describe_foreign_cluster,
 )
+from refbank.protocol.ledger import Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -76,6 +77,13 @@ def _list_receipt_keys(client: Client) -> tuple[str, ...]:
 def _list_tombstones(client: Client) -> tuple[Tombstone, ...]:
     try:
         return tuple(client.list_deleted_part_types())
+    except NotFoundError:  # A node of release 0.3.0 has no such endpoint.
+        return ()
+
+
+def _list_unmatched_retractions(client: Client, part_type: str) -> tuple[Retraction, ...]:
+    try:
+        return tuple(item.retraction for item in client.list_unmatched_retractions(part_type))
     except NotFoundError:  # A node of release 0.3.0 has no such endpoint.
         return ()
 
@@ -143,12 +151,21 @@ def run_backup_command(
             if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
                 raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
             version, digest = 0, None
+            # Before the head, which then lists those that are matched and published meanwhile.
+            unmatched = _list_unmatched_retractions(client, part_type.name)
             if (head := find_manifest(client, part_type.name)) is not None:
                 blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
                 _copy_version(client, blobs, head, verify)
                 version, digest = head.version, head.digest
                 heads.append((blobs, head))
-            entries.append(BackupEntry(part_type=part_type, version=version, digest=digest))
+            entries.append(
+                BackupEntry(
+                    part_type=part_type,
+                    version=version,
+                    digest=digest,
+                    unmatched_retractions=unmatched,
+                )
+            )
         index = BackupIndex(
             created_at=created_at,
             entries=tuple(entries),

@@ -226,6 +226,11 @@ def run_restore_command(
                     index.tombstones,
                 )
             )
+        for entry in index.entries:  # No station resends before the next step.
+            for item in entry.unmatched_retractions:
+                client.retract_contribution(
+                    entry.part_type.name, item.contribution_id, reason=item.reason
+                )
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)

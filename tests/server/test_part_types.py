@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from refbank.deployment.recovered_tails import exclude_deleted_records
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import PartTypeRequest
 from refbank.protocol.part_type_ids import check_part_type_id, parse_generation
@@ -94,6 +95,18 @@ async def test_catalog_update_removes_the_deleted_records(nodes, tmp_path):
     follower.apply_update(nodes[0].catalog.create_update(follower.position))
     assert (follower.part_types, follower.heads, removed_names) == ({"p": part_type}, {}, ["p"])
     assert part_type.first_version == 2
+
+
+async def test_recovery_takes_no_tail_from_a_store_that_missed_the_deletion(nodes):
+    async def read_records():
+        return (await nodes[0].coordinator.transact(reads=[keys.CATALOG, keys.TAILS])).records
+
+    await nodes[0].submit_rows(1)
+    old_records = await read_records()
+    await replace_part_type(nodes[0])
+    tombstones, records = nodes[0].catalog.tombstones.values(), await read_records()
+    assert len(old_records) == 3 and exclude_deleted_records(old_records, tombstones) == {}
+    assert exclude_deleted_records(records, tombstones) == records
 
 
 def test_deletion_covers_every_key_of_the_name_and_none_of_another():

@@ -325,6 +325,8 @@ def test_nodes_and_stations_that_missed_the_deletion_catch_up(clientless_line, m
         ):
             line.wait_until(lambda: station.inspect_part(part).version == 1)  # its own bank
             cluster.resume_node(3)
+            with pytest.raises(errors.UnavailableError):  # The node's own answer may be outdated.
+                line.client.get_part_type(name, from_quorum=True, timeout_seconds=1)
             for index in (2, 1, 0):
                 cluster.start_node(index)
             wait_for_refusal(line, station, part, "new state_directory")

@@ -185,7 +185,7 @@ def delete_part_type(
 ) -> None:
     """Delete a part type with all of its contributions and versions, and free its disk."""
     with open_client(config) as client:
-        part_type = client.get_part_type(name)
+        part_type = client.get_part_type(name, from_quorum=True)
         if not yes:
             _preview_deletion(client, part_type)
             confirm_action(f"delete part type {name} with all of its data")

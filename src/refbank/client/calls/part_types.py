@@ -74,10 +74,18 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         )
 
     async def get_part_type(
-        self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
+        self,
+        name: str,
+        *,
+        part_type_id: str | None = None,
+        from_quorum: bool = False,
+        timeout_seconds: float = TIMEOUT,
     ) -> PartType:
-        """With `part_type_id`, raise NotFoundError if the name belongs to another part type."""
-        query = {"part_type_id": part_type_id}
+        """With `part_type_id`, raise NotFoundError if the name belongs to another part type.
+
+        Without `from_quorum`, the answering node may lack a recent change.
+        """
+        query = {"part_type_id": part_type_id, "from_quorum": "true" if from_quorum else None}
         return await self._request("GET", format_path(name), PartType, timeout_seconds, query=query)
 
     async def list_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[PartType]:
@@ -116,11 +124,11 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
                 await self.raise_floor(name, head.version, head.digest)
                 return head
             current = await self.get_part_type(
-                name, part_type_id=part_type.part_type_id, timeout_seconds=seconds
+                name, part_type_id=part_type.part_type_id, from_quorum=True, timeout_seconds=seconds
             )
             if head is None:
                 return None
-            if current.capacity not in (message.capacity, head.capacity):
+            if current.capacity != message.capacity:
                 raise ConflictError(f"another call has since set capacity={current.capacity}")
             if time.monotonic() > deadline:
                 raise UnavailableError(
@@ -150,7 +158,9 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         `part_type_id` defaults to the name's current one. A retry never deletes a later one.
         """
         if part_type_id is None:
-            part_type = await self.get_part_type(name, timeout_seconds=timeout_seconds)
+            part_type = await self.get_part_type(
+                name, from_quorum=True, timeout_seconds=timeout_seconds
+            )
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id}
         return await self._request_change(

@@ -34,6 +34,7 @@ class CreationQuery(RestoreQuery, frozen=True):
 
 
 class LookupQuery(msgspec.Struct, frozen=True):
+    from_quorum: bool = False
     part_type_id: str | None = None
 
 
@@ -74,6 +75,8 @@ class PartTypeApi:
 
     async def get_part_type(self, request: web.Request) -> web.Response:
         name, query = request.match_info["part_type"], parse_parameters(request.query, LookupQuery)
+        if query.from_quorum:
+            await self._coordinator.refresh_catalog()
         if query.part_type_id is None:
             part_type = await self._coordinator.find_part_type(name)
         else:

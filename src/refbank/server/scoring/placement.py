@@ -119,7 +119,8 @@ class Placement:
 
     def get_replicas(self, name: str, draft: Manifest | None = None) -> Assignment:
         """Return the shards that each node, at any site, should hold."""
-        pools = [CENTRAL_POOL, *self._catalog.part_types[name].settings.sites]
+        part_type = self._catalog.part_types.get(name)  # None if it has just been deleted
+        pools = [CENTRAL_POOL, *(part_type.settings.sites if part_type else ())]
         return {
             m: shards
             for pool in pools

@@ -49,8 +49,9 @@ def measure_errors(station, normal_parts, defective_parts):
         time.sleep(0.2)
     percentages = []
     for parts, wrong_outcome in (defective_parts, "pass"), (normal_parts, "fail"):
-        outcomes = [station.inspect_part(part, top_count=1).outcome for part in parts]
-        assert "not_inspected" not in outcomes
+        verdicts = [station.inspect_part(part, top_count=1) for part in parts]
+        outcomes = [verdict.outcome for verdict in verdicts]
+        assert all(verdict.threshold is not None for verdict in verdicts)
         percentages.append(100 * outcomes.count(wrong_outcome) / len(parts))
     return np.array(percentages)
 

@@ -206,3 +206,12 @@ def test_a_run_of_shifted_approvals_stays_although_none_was_inspected(line, stat
     batch_ids += [station.add_approved_patches(create_shifted_part(line)) for _ in range(45)]
     station.add_approved_patches(create_shifted_part(line, 0))
     assert station.get_state().unconfirmed_batch_ids == batch_ids
+
+
+def test_a_withdrawn_batch_needs_no_confirmation_and_cannot_get_one(line, station):
+    batch_id = station.add_approved_patches(create_blank_part(line))
+    assert station.withdraw_batch(batch_id) == []
+    assert station.get_state().unconfirmed_batch_ids == []
+    with pytest.raises(errors.InvalidInputError, match=f"batch_id={batch_id}"):
+        station.confirm_batch(batch_id)
+    assert line.sync_station(station) == []

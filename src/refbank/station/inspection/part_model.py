@@ -23,7 +23,7 @@ _QUANTILE = 0.9  # Up to a tenth of the calibration parts can be arbitrary.
 _MIN_SPREAD_RATIO = 0.85  # to the smallest spread of a calibration part
 _BLANK_SPREAD_RATIO = 0.4  # to the median spread; such a calibration part sets no limit
 _PATCH_COUNT_NOISE = 2.4  # The spread of few patches is noisy, so their limit is lower.
-_CHUNK_VALUE_COUNT = 2**15  # keeps the temporary array in the cache
+_MIN_VARIANCE_SHARE = 0.01  # of the mean square; below it, float32 sums cancel too much
 
 
 @dataclass(frozen=True)
@@ -33,19 +33,22 @@ class PartSummary:
     patch_count: int
 
 
-def summarize_part(rows: NDArray[Any]) -> PartSummary:
-    """`rows` has the shape (patch_count, dimension). BLAS is avoided, as it would start threads."""
-    # Subtracting one patch prevents cancellation in features that are far from the origin.
-    origin: Vectors = rows[len(rows) // 2].astype(np.float32)
-    sums, square_sum = np.zeros(len(origin)), 0.0
-    chunk_size = _CHUNK_VALUE_COUNT // len(origin)
-    for start in range(0, len(rows), chunk_size):
-        offsets = np.subtract(rows[start : start + chunk_size], origin, dtype=np.float32)
-        sums += np.einsum("ij->j", offsets)
-        square_sum += float(np.einsum("ij,ij->", offsets, offsets))
-    mean = sums / len(rows)
-    variance = square_sum / rows.size - float(np.square(mean).mean())
-    return PartSummary(mean + origin, math.sqrt(max(variance, 0.0)), len(rows))
+def _compute_moments(rows: Vectors) -> tuple[NDArray[np.float64], float, float]:
+    """Return the mean, the variance and the mean square. One large BLAS call would use threads."""
+    mean = np.einsum("ij->j", rows).astype(np.float64) / len(rows)
+    mean_square = float(np.vecdot(rows, rows).sum(dtype=np.float64)) / rows.size
+    return mean, mean_square - float(np.square(mean).mean()), mean_square
+
+
+def summarize_part(patches: NDArray[Any]) -> PartSummary:
+    """`patches` has the shape (patch_count, dimension)."""
+    rows = np.asarray(patches, np.float32)
+    mean, variance, mean_square = _compute_moments(rows)
+    if variance < _MIN_VARIANCE_SHARE * mean_square:
+        origin = mean.astype(np.float32)
+        offset, variance, _ = _compute_moments(rows - origin)
+        mean = origin + offset
+    return PartSummary(mean, math.sqrt(max(variance, 0.0)), len(rows))
 
 
 def _compute_min_spread_ratio(patch_count: int) -> float:

@@ -100,6 +100,19 @@ def test_unsent_batch_and_its_near_copy_are_never_sent(line):
     assert np.count_nonzero(line.compute_distances(copy) == 0) > 15
 
 
+def test_near_copy_is_found_before_the_first_version(line):
+    line.part_type += "-empty"
+    line.create_part_type(capacity=1000)
+    part, copy = sample_defective_part(line), sample_defective_part(line, 4.2)
+    with line.open_station() as station:
+        station.add_approved_patches(line.sample_patches(300))
+        batch_id = station.add_approved_patches(part)
+        station.add_approved_patches(copy)  # It is 0.6 times as far from the defect as the rest.
+        station.withdraw_batch(batch_id)
+        line.settle_stations(station)
+    assert line.compute_distances(part[7:8]) > 2
+
+
 def test_withdrawal_in_an_outage_is_completed_by_the_next_sync(line, monkeypatch):
     def refuse_call(*_, **__):
         raise errors.UnavailableError("the test blocks this call")

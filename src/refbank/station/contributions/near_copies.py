@@ -13,7 +13,7 @@ import numpy as np
 from refbank.errors import NotFoundError
 from refbank.search import ExactIndex, search_indexes
 from refbank.station.contributions.outbox import Outbox, compute_fingerprints
-from refbank.station.contributions.quarantine import Neighborhood
+from refbank.station.contributions.quarantine import COPY_RADIUS_SHARE, Neighborhood
 from refbank.station.contributions.reference_set import PatchState, ReferenceSet
 from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -22,6 +22,8 @@ _SAMPLE_SEGMENT_COUNT = 16
 _TYPICAL_PATCH_COUNT = 256
 # A patch this many times as isolated as a typical one may have two copies among its nearest rows.
 _ISOLATION_FACTOR = 2.0
+# Few normal patches are near a patch that is this many times as novel, so its radius is wider.
+_ANOMALY_FACTOR, _ANOMALY_RADIUS_SHARE = 1.25, 0.75
 
 Search = Callable[[Vectors, VectorIds | None], tuple[Distances, VectorIds]]
 
@@ -38,12 +40,23 @@ def _measure_neighbors(search: Search, patches: Vectors) -> tuple[Distances, Dis
     return np.concatenate(nearest), np.concatenate(third)
 
 
-def measure_novelties(search: Search, patches: Vectors, normal_patches: Vectors) -> Distances:
-    """Return each patch's distance to the bank without the patch and its copies."""
+def create_neighborhood(
+    search: Search, patches: Vectors, stored_distances: Distances, normal_patches: Vectors
+) -> Neighborhood:
+    """A patch's novelty is its distance to the bank without the patch and its copies.
+
+    In the bank, the rows of one defect hide each other. `stored_distances` are from before that.
+    """
     nearest, third = _measure_neighbors(search, patches)
     stride = max(1, len(normal_patches) // _TYPICAL_PATCH_COUNT)
     typical = np.median(_measure_neighbors(search, normal_patches[::stride])[1])
-    return np.where(third > _ISOLATION_FACTOR * typical, third, nearest)
+    novelties = np.maximum(
+        np.where(third > _ISOLATION_FACTOR * typical, third, nearest),
+        np.where(np.isfinite(stored_distances), stored_distances, 0.0),
+    )
+    is_anomalous = novelties > _ANOMALY_FACTOR * typical
+    shares = np.where(is_anomalous, _ANOMALY_RADIUS_SHARE, COPY_RADIUS_SHARE)
+    return Neighborhood(patches, novelties, 0.0, shares)
 
 
 class NearCopies:
@@ -65,19 +78,17 @@ class NearCopies:
         if not own or not sample:
             return None
         patches, normal_patches = np.concatenate([rows for _, rows in own]), np.concatenate(sample)
+        stored = np.concatenate([segment.coverage["distance"] for segment, _ in own])
         try:
-            novelties = measure_novelties(self._search_bank, patches, normal_patches)
+            return create_neighborhood(self._search_bank, patches, stored, normal_patches)
         except NotFoundError:  # The station's other patches stand in for the empty bank.
             indexes = [ExactIndex.build(normal_patches)]
-            novelties = measure_novelties(
+            return create_neighborhood(
                 lambda rows, ids: search_indexes(indexes, rows, excluded_row_ids=ids),
                 patches,
+                stored,
                 normal_patches,
             )
-        # In the bank, the rows of one defect hide each other's novelty.
-        stored = np.concatenate([segment.coverage["distance"] for segment, _ in own])
-        novelties = np.maximum(novelties, np.where(np.isfinite(stored), stored, 0.0))
-        return Neighborhood(patches, novelties, 0.0)
 
     def mark_copies(self, batch_id: int) -> None:
         reference_set, outbox = self._reference_set, self._outbox

@@ -20,7 +20,7 @@ from refbank.vectors import Distances, Vectors
 # A patch within this share of a row's novelty is nearer to that row than to any other bank row.
 # Unlike the filter threshold, this also works before the bank is full.
 # journal/station-retractions.md has the error rates of other shares.
-_COPY_RADIUS_SHARE = 0.5
+COPY_RADIUS_SHARE = 0.5
 
 
 def measure_novelties(
@@ -41,9 +41,15 @@ def measure_novelties(
 class Neighborhood:
     """The patches that resemble some retracted or rejected rows."""
 
-    def __init__(self, vectors: Vectors, novelties: Distances, cover_radius: float) -> None:
+    def __init__(
+        self,
+        vectors: Vectors,
+        novelties: Distances,
+        cover_radius: float,
+        shares: Distances | float = COPY_RADIUS_SHARE,
+    ) -> None:
         self._index, self._cover_radius = ExactIndex.build(vectors), cover_radius
-        self._copy_radii = _COPY_RADIUS_SHARE * np.where(np.isfinite(novelties), novelties, 0.0)
+        self._copy_radii = shares * np.where(np.isfinite(novelties), novelties, 0.0)
 
     def find_members(
         self, patches: Vectors, is_withheld: NDArray[np.bool_] | bool

@@ -3,7 +3,9 @@
     python benchmarks/bulk_retraction.py DIRECTORY [--capacity 2000000] [--age 25]
 
 24 stations have contributed `--age` times the capacity, 2,304 rows at a time. The rows have 16
-dimensions, so that 50M of them take 4 GB in DIRECTORY, which keeps them for later runs.
+dimensions, so that 50M of them take 4 GB in DIRECTORY, which keeps them for later runs. The rows
+after the first 6 capacities lie inside their components: they fill the bank rows' cells, which a
+retraction rescores, but evict few rows, which would make the generation take hours.
 """
 
 import argparse
@@ -33,25 +35,28 @@ MEANS = RNG.standard_normal((COMPONENT_COUNT, DIMENSION), np.float32)
 BASES = 0.1 * RNG.standard_normal((COMPONENT_COUNT, LOCAL_RANK, DIMENSION), np.float32)
 
 
-def sample_rows(rng):
+def sample_rows(rng, spread=1.0):
     components = rng.integers(COMPONENT_COUNT, size=HOURLY_ROW_COUNT)
     coefficients = rng.standard_normal((HOURLY_ROW_COUNT, LOCAL_RANK), np.float32)
-    return MEANS[components] + np.einsum("ir,ird->id", coefficients, BASES[components])
+    return MEANS[components] + spread * np.einsum("ir,ird->id", coefficients, BASES[components])
 
 
 def write_history(directory, capacity, age):
     """Each version adds half of the history so far, from one to four capacities."""
     part_type = msgspec.structs.replace(PART_TYPE, dimension=DIMENSION, capacity=capacity)
-    store, head, hour = PartTypeStore(directory / "part-types" / "p"), None, 0
+    store = PartTypeStore(directory / "part-types" / "p")
+    head = store.read_manifest(stored[1]) if (stored := store.history.get_head()) else None
     while (count := head.vector_count if head else 0) < age * capacity:
         stop = min(count + np.clip(count // 2, capacity, 4 * capacity), age * capacity)
-        contributions, started_at = [], time.monotonic()
+        started_at, rng = time.monotonic(), np.random.default_rng(count)
+        spread = 1.0 if count < 6 * capacity else 0.6
+        hours = (int(n) // (STATION_COUNT * HOURLY_ROW_COUNT) for n in (count, stop))
         with patch.object(os, "fsync", lambda _: None):
-            while (hour := hour + 1) and count + len(contributions) * HOURLY_ROW_COUNT < stop:
-                contributions += [
-                    create_contribution(store, sample_rows(RNG), f"s{i}", hour, time.time())
-                    for i in range(STATION_COUNT)
-                ]
+            contributions = [
+                create_contribution(store, sample_rows(rng, spread), f"s{i}", hour + 1, time.time())
+                for hour in range(next(hours), next(hours) + 1)
+                for i in range(STATION_COUNT)
+            ]
         arguments = (head, head.version + 1 if head else 1, contributions, (), [], time.time())
         previous = head.list_recomputable_blobs() if head else ()
         head = build_draft(store.directory, part_type, *arguments, count_available_cores())

@@ -23,6 +23,7 @@ from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.origins import Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.packs import PackSummary
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
@@ -298,6 +299,10 @@ OPERATIONS = {
         ClusterIdentity,
         list[Ancestor],
     ),
+    "list_packs": Operation(
+        "List the packs of old blobs. Each can be downloaded like a blob.", list[PackSummary]
+    ),
+    "restore_pack": Operation("Make the blobs of an uploaded pack readable.", str),
     "restore_head": Operation("Make an uploaded manifest the head; return its version.", int),
 }
 

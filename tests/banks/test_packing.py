@@ -40,6 +40,7 @@ def test_another_process_finds_the_blobs_after_they_are_packed(blobs, contents):
     assert read_all(reader, digests) == contents
     assert reader.read_range(digests[4], 1, 99) == b"444" and reader.measure_blob(digests[4]) == 4
     index = reader.packs.read_index()
+    assert reader.find_missing([*digests, *index.names, "0" * 64]) == ["0" * 64]
     assert index.find_packed(encode_digests(digests)).tolist() == [True] * 6 + [False]
     assert [reader.verify(name) for name in index.names] == [True, True]
 
@@ -87,7 +88,7 @@ def test_one_corrupt_byte_of_a_pack_costs_at_most_one_blob_until_its_repair(blob
         scrubber, other = BlobStore(blobs.directory), BlobStore(blobs.directory)
         other.packs.read_index()
         assert not scrubber.verify(name)
-        lost = [digest for digest in contents if digest not in other]
+        lost = other.find_missing(list(contents))
         assert len(lost) <= 1 and other.loss_count > 0
         for digest in lost:
             other.write([contents[digest]])

@@ -51,6 +51,12 @@ class TestNodeCrashes:
         assert_promises_hold(tmp_path, RunOptions(seed=1), fault_names)
 
 
+class TestPacking:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["kill@pack-before-install", "kill@pack-during-deletion", "damage_packs"]
+        assert_promises_hold(tmp_path, RunOptions(seed=23, node_count=3), fault_names)
+
+
 class TestLostDisks:
     def test_promises_hold(self, tmp_path):
         fault_names = [

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterator
+import itertools
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.storage.blobs import BlobStore
+from refbank.storage.packs import PackIndex, encode_digests
 from refbank.system.files import lock_directory, read_checked_file, write_checked_file
 
 BACKUP_FORMAT_VERSION = 1
@@ -100,16 +102,25 @@ def open_backup_blobs(directory: Path, name: str, part_type_id: str | None = Non
     return open_blob_store(get_backup_path(directory, name, part_type_id or name))
 
 
-def iterate_permanent_blobs(blobs: BlobStore, head_digest: str) -> Iterator[str]:
+def iterate_permanent_blobs(
+    blobs: BlobStore, head_digest: str, skipped: PackIndex | None = None
+) -> Iterator[str]:
     """Yield the permanent blobs of a version and its ancestors.
 
     Each manifest and ledger chunk is yielded before it is read, so the caller can fetch it.
+    The blobs that `skipped` lists are omitted.
     """
+
+    def select_blobs(digests: list[str]) -> Iterable[str]:
+        if skipped is None:
+            return digests
+        return itertools.compress(digests, ~skipped.find_packed(encode_digests(digests)))
+
     digest: str | None = head_digest
     while digest is not None:
-        yield digest
+        yield from select_blobs([digest])
         manifest = read_manifest(blobs, digest)
-        yield from (manifest.ledger, manifest.row_changes)
+        yield from select_blobs([manifest.ledger, manifest.row_changes])
         entries = read_ledger_chunk(blobs, manifest.ledger).entries
-        yield from (entry.contribution.blob for entry in entries)
+        yield from select_blobs([entry.contribution.blob for entry in entries])
         digest = manifest.previous_digest

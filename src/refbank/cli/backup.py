@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import shutil
 import sys
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import typer
 
@@ -21,6 +22,13 @@ from refbank.banks.backup import (
     open_backup_blobs,
     read_backup_index,
     write_backup_index,
+)
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.banks.packing import (
+    plan_packs,
+    rewrite_damaged_packs,
+    select_missing_packs,
+    write_pack,
 )
 from refbank.cli.downloads import download_missing_blob
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
@@ -37,8 +45,16 @@ from refbank.protocol.ledger import Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.packs import PackIndex, decode_digests, encode_digests
 
 BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
+
+
+class _CopiedVersion(NamedTuple):
+    blobs: BlobStore
+    head: Manifest
+    index: PackIndex
+    unpacked: list[str]  # the permanent blobs that `index` lacks, oldest first
 
 
 def find_manifest(client: Client, part_type: str, version: int | None = None) -> Manifest | None:
@@ -88,30 +104,63 @@ def _list_unmatched_retractions(client: Client, part_type: str) -> tuple[Retract
         return ()
 
 
-def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool) -> None:
+def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
+    """The blobs of a pack that cannot be copied are then downloaded singly."""
+    for digest in blobs.packs.read_index().names if verify else ():
+        blobs.verify(digest)
+    try:
+        missing = select_missing_packs(blobs, client.list_packs(part_type))
+    except NotFoundError:  # A node of release 0.3.0 has no packs.
+        return
+    with create_progress() as progress, contextlib.suppress(UnavailableError):
+        for digest in progress.track(missing, description=f"packs of {part_type}"):
+            download_missing_blob(client, part_type, blobs, digest)
+            blobs.packs.install_pack(blobs.get_path(digest))
+
+
+def _copy_version(client: Client, blobs: BlobStore, head: Manifest, verify: bool) -> _CopiedVersion:
     def download_blob(digest: str) -> None:
         download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
 
     blobs.delete_partial_files()
+    # These only make a restore faster, and the cluster keeps them for just a few versions.
+    with create_progress() as progress, contextlib.suppress(UnavailableError):
+        for digest in progress.track(head.list_recomputable_blobs(), description="shards"):
+            download_blob(digest)
+    _copy_packs(client, blobs, head.part_type, verify)
     with create_progress() as progress:
-        # These only make a restore faster, and the cluster keeps them for just a few versions.
-        with contextlib.suppress(UnavailableError):
-            for digest in progress.track(head.list_recomputable_blobs(), description="shards"):
-                download_blob(digest)
         while True:
-            digests = iterate_permanent_blobs(blobs, head.digest)
+            # With `verify`, `_copy_packs` has checked the packs.
+            index, unpacked = blobs.packs.read_index(), []
+            digests = iterate_permanent_blobs(blobs, head.digest, index)
             try:
                 for digest in progress.track(digests, description=head.part_type):
                     download_blob(digest)
-                return
+                    unpacked.append(digest)
+                return _CopiedVersion(blobs, head, index, unpacked[::-1])
             except MissingBlobError as error:  # a corrupt local copy, which is now deleted
                 download_blob(error.digest)
 
 
-def _delete_superseded_blobs(blobs: BlobStore, head: Manifest) -> None:
-    kept = {*iterate_permanent_blobs(blobs, head.digest), *head.list_recomputable_blobs()}
-    for digest in set(blobs.list_digests()) - kept:
+def _compact_backup(client: Client, copied: _CopiedVersion) -> None:
+    """Delete the superseded blobs, and pack the permanent ones."""
+    blobs, head, index, unpacked = copied
+    others = list(
+        set(decode_digests(blobs.list_digests_compactly())).difference(
+            unpacked, head.list_recomputable_blobs()
+        )
+    )
+    is_packed = index.find_packed(encode_digests(others))
+    blobs.delete_duplicates(list(itertools.compress(others, is_packed)))
+    for digest in itertools.compress(others, ~is_packed):
         blobs.delete(digest)
+    with contextlib.suppress(InsufficientSpaceError):
+        rewrite_damaged_packs(blobs)
+        for sizes in plan_packs(blobs, unpacked):
+            try:
+                write_pack(blobs, sizes)
+            except MissingBlobError as error:  # a corrupt copy, which is now deleted
+                download_missing_blob(client, head.part_type, blobs, error.digest)
 
 
 def run_backup_command(
@@ -146,7 +195,7 @@ def run_backup_command(
                     f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
                 )
         credentials = tuple(client.list_credentials())
-        created_at, entries, heads = time.time(), [], []
+        created_at, entries, copies = time.time(), [], []
         for part_type in client.list_part_types():
             if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
                 raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
@@ -155,9 +204,8 @@ def run_backup_command(
             unmatched = _list_unmatched_retractions(client, part_type.name)
             if (head := find_manifest(client, part_type.name)) is not None:
                 blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
-                _copy_version(client, blobs, head, verify)
+                copies.append(_copy_version(client, blobs, head, verify))
                 version, digest = head.version, head.digest
-                heads.append((blobs, head))
             entries.append(
                 BackupEntry(
                     part_type=part_type,
@@ -182,12 +230,12 @@ def run_backup_command(
         if classify_cluster(identity, client.get_cluster_identity()) != "same":
             raise UnavailableError("the cluster was restored during the backup; retry")
         if omitted := {e.part_type.name for e in previous if e.digest} - {
-            h.part_type for _, h in heads
+            copied.head.part_type for copied in copies
         }:
             raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
         write_backup_index(directory, index)
-        for blobs, head in heads:
-            _delete_superseded_blobs(blobs, head)
+        for copied in copies:
+            _compact_backup(client, copied)
         for tombstone in tombstones if prune_deleted else ():
             if (
                 path := get_backup_path(directory, tombstone.name, tombstone.part_type_id)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import re
 import sys
 import time
@@ -35,12 +36,13 @@ from refbank.cli.output import create_progress, format_time
 from refbank.client.restore import RestoreClient
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
-from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Credential, Tombstone
-from refbank.storage.blobs import MissingBlobError
+from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.packs import encode_digests
 
 _CONCURRENT_UPLOAD_COUNT = 4
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
@@ -54,7 +56,8 @@ def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[st
     blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
     try:
         permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
-        for digest in permanent:
+        is_packed = blobs.packs.read_index().find_packed(encode_digests(permanent))
+        for digest in itertools.compress(permanent, ~is_packed):
             if digest not in blobs:
                 raise MissingBlobError(digest)
     except MissingBlobError as error:
@@ -65,16 +68,27 @@ def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[st
     return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
 
 
+async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> None:
+    """The blobs of a corrupt pack, or of all if a node cannot read packs, are uploaded singly."""
+    packs = blobs.packs.read_index().names
+    missing = set(await restore.find_missing_blobs(name, packs))
+    with create_progress() as progress, contextlib.suppress(ConflictError, NotFoundError):
+        for digest in progress.track(packs, description=f"packs of {name}"):
+            if digest not in missing or await restore.upload_blob(name, blobs, digest) == digest:
+                await restore.restore_pack(name, digest)
+
+
 async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
     name, (permanent, recomputable) = entry.part_type.name, _list_blobs(directory, entry)
     blobs = open_backup_blobs(directory, name, entry.part_type.part_type_id)
+    await _upload_packs(restore, name, blobs)
     missing = await restore.find_missing_blobs(name, permanent + recomputable)
     with create_progress() as progress:
         remaining = iter(progress.track(missing, description=name))
 
         async def upload_remaining() -> None:
             for digest in remaining:
-                is_intact = await restore.upload_blob(name, blobs.get_path(digest)) == digest
+                is_intact = await restore.upload_blob(name, blobs, digest) == digest
                 if not is_intact and digest not in recomputable:
                     raise InvalidInputError(f"blob {digest} in {blobs.directory} is corrupt")
 

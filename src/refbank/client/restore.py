@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
-from pathlib import Path
 
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential, Tombstone
+from refbank.storage.blobs import BlobStore
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
 _COMMIT_TIMEOUT_SECONDS = 1800.0
@@ -51,11 +52,12 @@ class RestoreClient:
             )
         return missing
 
-    async def upload_blob(self, part_type: str, blob_path: Path) -> str:
-        """Store the file on a majority of the storage group; return the digest it has there."""
+    async def upload_blob(self, part_type: str, blobs: BlobStore, digest: str) -> str:
+        """Store the blob on a majority of the storage group; return the digest it has there."""
         path, pages = format_path(part_type, "restore", "blobs"), []
-        with blob_path.open("rb") as file:
-            while page := await asyncio.to_thread(file.read, UPLOAD_PAGE_BYTES):
+        with contextlib.closing(blobs.open_blob(digest)) as file:
+            for start in range(0, file.size, UPLOAD_PAGE_BYTES):
+                page = await asyncio.to_thread(file.read_range, start, UPLOAD_PAGE_BYTES)
                 pages.append(
                     await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, chunks=[page])
                 )
@@ -63,6 +65,10 @@ class RestoreClient:
             return pages[0]
         path = format_path(part_type, "restore", "joined-blobs")
         return await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, message=pages)
+
+    async def restore_pack(self, part_type: str, digest: str) -> None:
+        path = format_path(part_type, "restore", "packs", validate_digest(digest))
+        await self._request("PUT", path, str, _TRANSFER_TIMEOUT_SECONDS)
 
     async def restore_head(self, part_type: str, digest: str) -> None:
         path = format_path(part_type, "restore", "head", validate_digest(digest))

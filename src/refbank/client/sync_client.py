@@ -181,6 +181,7 @@ class Client:
     export_vector_ids = _make_blocking(AsyncClient.export_vector_ids)
     list_removed_vector_ids = _make_blocking(AsyncClient.list_removed_vector_ids)
     download_blob = _make_blocking(AsyncClient.download_blob)
+    list_packs = _make_blocking(AsyncClient.list_packs)
     get_status = _make_blocking(AsyncClient.get_status)
     create_credential = _make_blocking(AsyncClient.create_credential)
     list_credentials = _make_blocking(AsyncClient.list_credentials)

@@ -15,6 +15,7 @@ from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
+from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
 from refbank.server.cluster.features import FeatureLevel
@@ -128,6 +129,8 @@ class Node:
         self.reporter.add_problem_source(self.orphans.list_problems)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
+        self._packer = Packer(self.catalog, self.archives, config.node_id)
+        self.reporter.add_problem_source(self._packer.list_problems)
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
@@ -224,6 +227,7 @@ class Node:
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
                 run_periodically(self.merges.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
+                run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),

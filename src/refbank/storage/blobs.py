@@ -8,7 +8,7 @@ from __future__ import annotations
 import itertools
 import os
 import re
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -127,6 +127,15 @@ class BlobStore:
             return False
         return True
 
+    def find_missing(self, digests: Sequence[str]) -> list[str]:
+        """Like `not in` for each, but it opens no pack, and lists their directory once."""
+        unloose = [digest for digest in digests if self.measure_loose_blob(digest) is None]
+        if not unloose:
+            return []
+        index = self.packs.read_index()
+        unpacked = itertools.compress(unloose, ~index.find_packed(encode_digests(unloose)))
+        return [d for d in unpacked if d not in index.numbers and not (index.damaged and d in self)]
+
     def list_digests(self) -> list[str]:
         """Return the loose blobs."""
         return [name for name in os.listdir(self.directory) if len(name) == 64]
@@ -193,9 +202,10 @@ class BlobStore:
         """Delete the loose copy."""
         delete_unused_file(self.get_path(digest))
 
-    def delete_duplicates(self, digests: Iterable[str]) -> None:
+    def delete_duplicates(self, digests: Sequence[str]) -> None:
         """Delete the loose copy of each blob that has an intact one in a pack."""
-        sync_directory(self.packs.directory)  # The pack's writer may have crashed before that.
+        if digests:  # The pack's writer may have crashed before its sync.
+            sync_directory(self.packs.directory)
         for digest in digests:
             if (file := self.packs.open_blob(digest)) is not None:
                 with closing(file), suppress(CorruptBlobError):

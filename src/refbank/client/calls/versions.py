@@ -18,6 +18,7 @@ from refbank.protocol.limits import (
 )
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.npy import decode_array
+from refbank.protocol.packs import PackSummary
 from refbank.protocol.scores import ScoreQuery
 from refbank.vectors import VectorIds, Vectors
 
@@ -79,6 +80,13 @@ class VersionCalls(BaseCalls):
         """Return the rows that any version above `after_version`, up to `version`, removed."""
         path = format_version_path(part_type, version, "removed-vector-ids")
         return await self._request_ids(path, timeout_seconds, after_version=int(after_version))
+
+    async def list_packs(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> list[PackSummary]:
+        """Return one node's packs of old blobs, which `download_blob` also reads."""
+        path = format_path(part_type, "packs")
+        return await self._request("GET", path, list[PackSummary], timeout_seconds)
 
     async def download_blob(
         self,

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import functools
 import itertools
 import time
 
@@ -13,7 +12,6 @@ from aiohttp import web
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
 from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
-from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential
 from refbank.server.api.requests import create_json_response, read_body, read_message
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
@@ -44,6 +42,7 @@ class RestoreApi:
             Endpoint("POST", path + "/missing-blobs", self.find_missing_blobs, roles, "group"),
             Endpoint("POST", path + "/blobs", self.store_blob, roles, "group", UPLOAD_PAGE_BYTES),
             Endpoint("POST", path + "/joined-blobs", self.join_blobs, roles, "group"),
+            Endpoint("PUT", path + "/packs/{digest}", self.restore_pack, roles, "group"),
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
         ]
 
@@ -104,9 +103,8 @@ class RestoreApi:
         return archive
 
     async def find_missing_blobs(self, request: web.Request) -> web.Response:
-        blobs = (await self._open_empty_archive(request)).store.blobs
-        digests = await _read_digests(request)
-        missing = await asyncio.to_thread(lambda: [d for d in digests if d not in blobs])
+        archive, digests = await self._open_empty_archive(request), await _read_digests(request)
+        missing = await archive.fetcher.find_missing_blobs(digests)
         return create_json_response(missing)
 
     async def store_blob(self, request: web.Request) -> web.Response:
@@ -127,21 +125,32 @@ class RestoreApi:
         await archive.replicate_blobs([digest], 0, wait_for_all=False)
         return create_json_response(digest)
 
-    async def _replicate_chain(self, archive: Archive, manifest: Manifest) -> None:
-        """Return once a majority holds every permanent blob of `manifest` and its ancestors."""
+    async def restore_pack(self, request: web.Request) -> web.Response:
+        """The other nodes copy the pack when they are asked for its blobs."""
+        archive = await self._open_empty_archive(request)
+        await self._node.feature_level.require_upgraded_members("restore packs")
+        await archive.fetcher.install_pack(digest := validate_digest(request.match_info["digest"]))
+        return create_json_response(digest)
+
+    async def _replicate_chain(self, archive: Archive, head_digest: str) -> None:
+        """Return once a majority holds every permanent blob of the head and its ancestors."""
         digests: list[str] = []
-        while True:
-            chunk = await archive.fetcher.read_locally(
-                functools.partial(archive.store.read_ledger_chunk, manifest)
-            )
-            digests += [manifest.digest, manifest.ledger, manifest.row_changes]
-            digests += [entry.contribution.blob for entry in chunk.entries]
-            if manifest.previous_digest is None:
-                break
-            manifest = await archive.read_manifest(manifest.previous_digest)
-        for start in range(0, len(digests), _REPLICATION_BATCH_SIZE):
-            batch = digests[start : start + _REPLICATION_BATCH_SIZE]
-            await archive.replicate_blobs(batch, 0, wait_for_all=False)
+        next_digest: str | None = head_digest
+
+        def read_versions() -> None:
+            nonlocal next_digest
+            while next_digest is not None and len(digests) < _REPLICATION_BATCH_SIZE:
+                manifest = archive.store.read_manifest(next_digest)
+                entries = archive.store.read_ledger_chunk(manifest).entries
+                digests.extend([manifest.digest, manifest.ledger, manifest.row_changes])
+                digests.extend(entry.contribution.blob for entry in entries)
+                next_digest = manifest.previous_digest
+
+        await archive.fetcher.copy_packs()
+        while next_digest is not None or digests:
+            await archive.fetcher.read_locally(read_versions)
+            await archive.replicate_blobs(digests[:_REPLICATION_BATCH_SIZE], 0, wait_for_all=False)
+            del digests[:_REPLICATION_BATCH_SIZE]
 
     async def restore_head(self, request: web.Request) -> web.Response:
         """Make an uploaded manifest the head, and have its bank published under a new number."""
@@ -160,7 +169,7 @@ class RestoreApi:
         if keys.FIRST_VERSION not in snapshot.records:
             raise ConflictError("no restore has begun; call POST /v1/restore first")
         if decode_head(snapshot.records, name) is None:
-            await self._replicate_chain(archive, manifest)
+            await self._replicate_chain(archive, manifest.digest)
             head = Head(
                 version=manifest.version,
                 digest=manifest.digest,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from typing import Annotated
 
 import msgspec
@@ -10,6 +11,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors
+from refbank.banks.packing import summarize_packs
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, MAX_SEQUENCE, PAGE_SIZE, validate_digest
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import Version
@@ -72,6 +74,7 @@ class VersionApi:
             Endpoint("GET", item + "/vector-ids", self.export_vector_ids, EVERYONE, "group"),
             Endpoint("GET", item + "/removed-vector-ids", self.list_removed_ids, EVERYONE, "group"),
             Endpoint("GET", PART_TYPE + "/blobs/{digest}", self.read_blob, ADMINISTRATORS, "group"),
+            Endpoint("GET", PART_TYPE + "/packs", self.list_packs, ADMINISTRATORS, "group"),
             *ReplicationApi(self._node).list_endpoints(),
         ]
 
@@ -155,6 +158,10 @@ class VersionApi:
             lambda: read_removed_ids(archive.store, after_version, manifest.version)
         )
         return create_array_response(ids)
+
+    async def list_packs(self, request: web.Request) -> web.Response:
+        blobs = (await self._open_archive(request)).store.blobs
+        return create_json_response(await asyncio.to_thread(summarize_packs, blobs))
 
     async def read_blob(self, request: web.Request) -> web.Response:
         offset = parse_parameters(request.query, PageQuery).offset

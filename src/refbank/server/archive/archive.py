@@ -375,8 +375,7 @@ class Archive:
         if head is not None:
             manifest = await self.read_manifest(head.digest)
             referenced.update(self.compaction.list_reserved_blobs(manifest))
-        if len(duplicates):
-            await asyncio.to_thread(self.store.blobs.delete_duplicates, decode_digests(duplicates))
+        await asyncio.to_thread(self.store.blobs.delete_duplicates, decode_digests(duplicates))
         # During a restore, no version references the whole history. The rest has the next turn.
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)

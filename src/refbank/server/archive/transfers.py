@@ -64,9 +64,6 @@ class BlobFetcher:
             )
         return self._transfers.tasks[key]
 
-    def _list_missing(self, digests: Iterable[str]) -> list[str]:
-        return [digest for digest in digests if digest not in self._blobs]
-
     async def install_pack(self, digest: str, source_id: str | None = None) -> None:
         await self.fetch_blobs([digest], source_id)
         with suppress(FileNotFoundError):  # It is installed already.
@@ -100,12 +97,17 @@ class BlobFetcher:
         """Copy the group's packs whose blobs this node lacks. A failure only costs time."""
         await asyncio.shield(self._transfers.start_task("copying of packs", self._copy_packs))
 
-    async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
-        """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
-        missing = await asyncio.to_thread(self._list_missing, digests)
+    async def find_missing_blobs(self, digests: Iterable[str]) -> list[str]:
+        """Return the absent blobs. If there are many, first copy the packs that hold them."""
+        missing = await asyncio.to_thread(self._blobs.find_missing, list(digests))
         if len(missing) > _MANY_BLOB_COUNT:
             await self.copy_packs()
-            missing = await asyncio.to_thread(self._list_missing, missing)
+            missing = await asyncio.to_thread(self._blobs.find_missing, missing)
+        return missing
+
+    async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
+        """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
+        missing = await self.find_missing_blobs(digests)
         remaining, errors = iter(missing), []
 
         async def fetch_remaining() -> None:

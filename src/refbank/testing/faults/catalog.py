@@ -12,6 +12,7 @@ from refbank.testing.faults import (
     membership_faults,
     metadata_faults,
     network_faults,
+    pack_faults,
     process_faults,
     replica_faults,
     retraction_faults,
@@ -122,12 +123,13 @@ _LINE_DISK_FAULTS: list[Fault] = [
 
 def list_faults(options: RunOptions) -> dict[str, Fault]:
     """Return the faults that a run with `options` can inject on this machine."""
-    has_etcd = options.metadata == "etcd"
+    has_etcd, has_packs = options.metadata == "etcd", options.previous_release is None
     has_line = options.previous_release is None  # Release 0.2.0 serves no replicas.
     groups: list[tuple[list[Fault], bool]] = [
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], options.previous_release is None),
         ([snapshot_faults.restore_snapshots_of_all_nodes], options.previous_release is None),
+        ([pack_faults.damage_packs], has_packs),
         (_ETCD_FAULTS, has_etcd),
         (_SQLITE_FAULTS, not has_etcd and options.previous_release is None),
         (_NETWORK_FAULTS, options.is_sandboxed),
@@ -142,7 +144,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     if has_line:
         faults |= replica_faults.list_faults_under_line(faults)
     for failpoint in list_failpoints():
-        if (has_etcd or not failpoint.is_in_rejoin) and not failpoint.name.startswith("pack-"):
+        if (has_etcd or not failpoint.is_in_rejoin) and (has_packs or not failpoint.is_in_packing):
             for action in ("kill", "stop"):
                 fault = functools.partial(interrupt_at_failpoint, failpoint, action)
                 faults[f"{action}@{failpoint.name}"] = fault

@@ -19,6 +19,7 @@ from blake3 import blake3
 from refbank.protocol.ledger import LedgerChunk
 from refbank.quorum import compute_majority, compute_max_minority
 from refbank.server.cluster import keys
+from refbank.storage.packs import Packs, encode_digests
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
@@ -311,11 +312,19 @@ def expect_repaired_disks(testbed: FaultTestbed) -> None:
         for index, name in itertools.product(testbed.voters, required):
             directory = testbed.cluster.get_data_directory(index) / "part-types" / name
             paths = list(directory.rglob("?" * _DIGEST_LENGTH))
-            missing = required[name] - {path.name for path in paths}
+            # In this order, a blob that is being packed is in one of the two lists.
+            packs = Packs(directory / "blobs" / "packs")
+            pack_index = packs.read_index()
+            paths += map(packs.get_path, pack_index.names)
+            problems += [f"{directory} has the damaged pack {pack}" for pack in pack_index.damaged]
+            loose = {path.name for path in paths}
+            missing = [
+                d for d in required[name] - loose if not pack_index.find_packed(encode_digests([d]))
+            ]
             problems += [f"{directory} lacks blob {digest}" for digest in missing]
             for path in paths:
                 with contextlib.suppress(FileNotFoundError):
-                    if blake3(path.read_bytes()).hexdigest() != path.name:
+                    if blake3(path.read_bytes()).hexdigest() != path.stem:
                         problems.append(f"{path} is corrupt")
         return problems
 

@@ -30,6 +30,10 @@ class Failpoint:
     def is_in_rejoin(self) -> bool:
         return not {"rejoin", "etcd"}.isdisjoint(self.path.parts)
 
+    @property
+    def is_in_packing(self) -> bool:
+        return self.path.stem == "packing"
+
 
 def list_failpoints() -> list[Failpoint]:
     package_directory = Path(refbank.__file__).parent

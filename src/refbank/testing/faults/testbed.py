@@ -25,6 +25,7 @@ from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.quorum import compute_majority, compute_max_minority
 from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
+from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.plant import create_recording_client
@@ -109,7 +110,8 @@ class FaultTestbed:
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir()
         self._environment = _SINGLE_THREAD_ENVIRONMENT | {
-            FAILPOINT_DIRECTORY_VARIABLE: str(self.failpoint_directory)
+            FAILPOINT_DIRECTORY_VARIABLE: str(self.failpoint_directory),
+            PACK_BLOB_COUNT_VARIABLE: "16",
         }
         self.node_environments: dict[int, dict[str, str]] = {}
         self.network = Network() if options.is_sandboxed else None

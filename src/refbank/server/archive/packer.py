@@ -1,0 +1,69 @@
+"""Packs the old permanent blobs of this node's archives, one pack at a time."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections.abc import Iterator
+
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.banks.packing import plan_packs, rewrite_damaged_packs, write_pack
+from refbank.protocol.messages import Problem
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
+from refbank.server.concurrency import log_failure
+from refbank.storage.blobs import MissingBlobError
+from refbank.storage.packs import MAX_PACK_BLOB_COUNT
+
+PACKING_INTERVAL_SECONDS = 5.0
+# Tests and fault campaigns lower the size of a pack, so that short histories have packs too.
+PACK_BLOB_COUNT_VARIABLE = "REFBANK_PACK_BLOB_COUNT"
+_BYTES_PER_SECOND = 100 * 2**20  # leaves the disk to acknowledgements
+
+logger = logging.getLogger(__name__)
+
+
+class Packer:
+    def __init__(self, catalog: Catalog, archives: Archives, node_id: str) -> None:
+        self._catalog, self._archives, self._node_id = catalog, archives, node_id
+        self._lacks_space = False
+        self._blob_count = int(os.environ.get(PACK_BLOB_COUNT_VARIABLE, MAX_PACK_BLOB_COUNT))
+
+    def list_problems(self) -> Iterator[Problem]:
+        if self._lacks_space:
+            message = "packing old blobs would take the data disk's reserve; enlarge the disk"
+            yield Problem("packing_lacks_space", self._node_id, message)
+
+    async def pack_archive(self, archive: Archive) -> None:
+        blobs = archive.store.blobs
+        digests = await asyncio.to_thread(archive.unpacked.list_digests)
+        # The repair comes first, so that the new pack has the repaired blobs too.
+        if not archive.has_lost_blobs:
+            await asyncio.to_thread(rewrite_damaged_packs, blobs)
+        # The newest blobs are read most often, and stay loose.
+        if len(old := digests[: -(self._blob_count // 8 + 1)]) < self._blob_count:
+            return
+        plans = plan_packs(blobs, (digest.tobytes().hex() for digest in old), self._blob_count)
+        while sizes := await asyncio.to_thread(next, plans, None):
+            with contextlib.suppress(MissingBlobError):  # The next round has its repaired copy.
+                await asyncio.to_thread(write_pack, blobs, sizes)
+                logger.info("packed %d blobs of part_type=%s", len(sizes), archive.name)
+            await asyncio.sleep(sum(sizes.values()) / _BYTES_PER_SECOND)
+
+    async def pack_archives(self) -> None:
+        """Wait until every node has been upgraded, since an older release cannot read packs."""
+        if self._catalog.feature_level < FEATURE_LEVEL:
+            return
+        lacks_space, stored_names = False, self._archives.list_stored_names()
+        for archive in self._archives.list_opened():
+            try:
+                if archive.name in stored_names:
+                    await self.pack_archive(archive)
+            except InsufficientSpaceError:
+                lacks_space = True
+            except (OSError, MissingBlobError) as error:
+                log_failure(f"packing of {archive.name}", error)
+        self._lacks_space = lacks_space

@@ -77,7 +77,7 @@ def measure_retraction(client, station_id):
     recording_seconds = time.monotonic() - started_at
 
     def wait_until_retracted():
-        return max(client.wait_until_retracted("p", item, 7200) for item in ids), time.monotonic()
+        return client.wait_until_retracted("p", ids), time.monotonic()
 
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(wait_until_retracted)

@@ -128,6 +128,12 @@ OPERATIONS = {
         query=contributions.AdmissionQuery,
     ),
     "get_merge_progress": Operation("Read how far the running merge is.", ledger.MergeProgress),
+    "retract_contributions": Operation(
+        "Retract many contributions. Each version applies as many as take about 90 seconds. "
+        "The answer has a ContributionRecord or an UnmatchedRetraction for each.",
+        list[Any],
+        messages.BulkRetractionRequest,
+    ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "
         "own contributions from before a restore or a recovery. After one, an administrator's "

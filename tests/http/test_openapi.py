@@ -12,6 +12,7 @@ import openapi_spec_validator
 import pytest
 
 from refbank import errors
+from refbank.storage.packs import encode_pack_header
 from refbank.testing import LocalCluster, NodeSpec
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -121,6 +122,9 @@ def test_every_operation_answers_as_described(
     call("score_bank", body, **door, format="json", top_count=3)
     call("read_blob", **door, digest=call("list_manifests", **door, limit=1)[0]["ledger"])
     call("retract_contribution", {"reason": "test"}, **contribution)
+    message = {"reason": "test", "contribution_ids": [contribution["contribution_id"]]}
+    assert len(call("retract_contributions", message, **door)) == 1
+    assert call("list_packs", **door) == []
     call("list_station_changes", **door, station_id="s1", after_version=1)
     call("export_retracted_vectors", **contribution, offset=10)
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
@@ -159,6 +163,8 @@ def test_every_operation_answers_as_described(
     digest = call("store_blob", b"page", part_type="restored")
     assert call("find_missing_blobs", [digest], part_type="restored") == []
     call("join_blobs", [digest, digest], part_type="restored")
+    pack = call("store_blob", encode_pack_header({digest: 4}) + b"page", part_type="restored")
+    call("restore_pack", part_type="restored", digest=pack)
     call("restore_head", **door, digest=admin_client.get_manifest("door", 2).digest)
     call("record_ancestors", [{"cluster_id": admin_client.get_cluster_identity().cluster_id}])
     assert api.succeeded_ids == api.operations.keys()

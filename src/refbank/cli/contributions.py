@@ -176,12 +176,18 @@ def _find_selected(
 def _wait_until_retracted(
     client: Client, records: Sequence[ContributionRecord]
 ) -> list[ContributionRecord]:
-    def wait_for_record(receipt: Receipt) -> ContributionRecord:
-        client.wait_until_retracted(receipt.part_type, receipt.contribution_id)
-        return client.get_contribution(receipt.part_type, receipt.contribution_id)
-
+    ids_by_part_type = defaultdict(list)
+    for receipt in (record.receipt for record in records):
+        ids_by_part_type[receipt.part_type].append(receipt.contribution_id)
     with create_progress() as progress:
-        return [wait_for_record(r.receipt) for r in progress.track(records, description="Merging")]
+        task = progress.add_task("Merging", total=len(records))
+        for part_type, ids in ids_by_part_type.items():
+            client.wait_until_retracted(
+                part_type, ids, on_progress=lambda *_: progress.advance(task)
+            )
+    return [
+        client.get_contribution(r.receipt.part_type, r.receipt.contribution_id) for r in records
+    ]
 
 
 def _print_unmatched(unmatched: UnmatchedRetraction, as_json: bool) -> None:

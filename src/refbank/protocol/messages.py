@@ -12,6 +12,7 @@ from refbank.protocol.limits import (
     MAX_CREDENTIAL_PART_TYPE_COUNT,
     MAX_SHARD_COUNT,
     MAX_TEXT_LENGTH,
+    PAGE_SIZE,
 )
 from refbank.vectors import MAX_DIMENSION
 
@@ -132,6 +133,10 @@ class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     reason: Text
 
 
+class BulkRetractionRequest(RetractionRequest, frozen=True, kw_only=True):
+    contribution_ids: Annotated[tuple[str, ...], Meta(max_length=PAGE_SIZE)]
+
+
 class CredentialRequest(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 ):
@@ -196,6 +201,7 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     latency_p99_seconds: float | None  # recent, at the slowest replica
     held_count: int | None = None  # uploads that await a review; None without a quorum
     oldest_held_at: float | None = None
+    deferred_retraction_count: int = 0  # that the head has left to later versions
     stations: tuple[OpenStation, ...] = ()
 
 

@@ -61,6 +61,7 @@ _PART_TYPE_FIELDS = {
     "refbank_bank_published_timestamp_seconds": ("Commit time of the head.", "published_at"),
     "refbank_pending_contributions": ("Acknowledged but not yet published.", "pending_count"),
     "refbank_held_contributions": ("Uploads that await a review.", "held_count"),
+    "refbank_deferred_retractions": ("Left to later versions.", "deferred_retraction_count"),
     "refbank_live_replicas": ("Replicas of the least replicated shard.", "live_replica_count"),
     "refbank_parts_per_second": (
         "Recent scoring rate in parts of 800 patches.",

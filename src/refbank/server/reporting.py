@@ -188,6 +188,7 @@ class Reporter:
                     parts_per_second=sum(load.parts_per_second for load in loads),
                     latency_p99_seconds=max((x.latency_p99_seconds for x in loads), default=None),
                     held_count=None if records is None else len(held),
+                    deferred_retraction_count=head.deferred_retraction_count if head else 0,
                     oldest_held_at=held[0].review.held_at if held else None,
                     stations=tuple(
                         station

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from refbank.client.calls.base import create_message
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls, format_version_path
+from refbank.concurrency import gather_or_cancel
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
@@ -46,6 +47,7 @@ T = TypeVar("T")
 
 UPLOAD_TIMEOUT_SECONDS = 60.0
 PUBLICATION_TIMEOUT_SECONDS = 900.0
+CONCURRENT_RETRACTION_COUNT = 8
 
 
 def format_contribution_path(part_type: str, contribution_id: str) -> str:
@@ -61,6 +63,12 @@ def _check_contribution_size(shape: tuple[int, ...]) -> None:
             f"vectors has {byte_count} bytes in {row_count} rows; the limit of one contribution is "
             f"{MAX_CONTRIBUTION_BYTES} bytes and {MAX_CONTRIBUTION_ROW_COUNT} rows, so split it"
         )
+
+
+def convert_retraction_result(body: dict[str, Any]) -> ContributionRecord | UnmatchedRetraction:
+    if "receipt" in body:
+        return msgspec.convert(body, ContributionRecord)
+    return msgspec.convert(body, UnmatchedRetraction)
 
 
 class LedgerCalls(ScoringCalls, VersionCalls):
@@ -197,8 +205,6 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 part_type, "GET", path, ContributionRecord, remaining_seconds, query=query
             )
             if (version := record.get_event_version(event)) is not None:
-                manifest = await self.get_manifest(part_type, version)
-                await self.raise_floor(part_type, version, manifest.digest)
                 return version
             if remaining_seconds < 0.5:
                 break
@@ -207,18 +213,24 @@ class LedgerCalls(ScoringCalls, VersionCalls):
             f"timeout_seconds={timeout_seconds:g}"
         )
 
+    async def _adopt_version(self, part_type: str, version: int) -> int:
+        manifest = await self.get_manifest(part_type, version)
+        await self.raise_floor(part_type, version, manifest.digest)
+        return version
+
     async def wait_until_published(
         self, receipt: Receipt, timeout_seconds: float = PUBLICATION_TIMEOUT_SECONDS
     ) -> int:
         """Return the first version that lists the contribution. It is scoreable."""
-        return await self._wait_for_version(
+        version = await self._wait_for_version(
             receipt.part_type, receipt.contribution_id, "published", timeout_seconds
         )
+        return await self._adopt_version(receipt.part_type, version)
 
     async def retract_contribution(
         self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
     ) -> ContributionRecord | UnmatchedRetraction:
-        """Record a retraction: the next version excludes the contribution's vectors for good.
+        """Record a retraction: later versions exclude the contribution's vectors for good.
 
         After a restore or a recovery, an administrator may name an ID that the ledger lacks. The
         result is then an UnmatchedRetraction, which applies if the contribution is resent.
@@ -226,9 +238,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         path = format_contribution_path(part_type, contribution_id) + "/retraction"
         message = create_message(RetractionRequest, reason=reason)
         body = await self._request("PUT", path, dict[str, Any], timeout_seconds, message=message)
-        if "receipt" in body:
-            return msgspec.convert(body, ContributionRecord)
-        return msgspec.convert(body, UnmatchedRetraction)
+        return convert_retraction_result(body)
 
     async def list_unmatched_retractions(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
@@ -240,13 +250,32 @@ class LedgerCalls(ScoringCalls, VersionCalls):
     async def wait_until_retracted(
         self,
         part_type: str,
-        contribution_id: str,
+        contribution_id: str | Sequence[str],
         timeout_seconds: float = PUBLICATION_TIMEOUT_SECONDS,
+        *,
+        on_progress: Callable[[int, int], object] | None = None,
     ) -> int:
-        """Return the first version without the vectors of a retracted contribution."""
-        return await self._wait_for_version(
-            part_type, contribution_id, "retracted", timeout_seconds
-        )
+        """Return the first version without the vectors of one or many retracted contributions.
+
+        Many retractions take several versions, which apply the newest contributions first. Pass
+        their IDs in ledger order; `timeout_seconds` then applies to each. `on_progress` gets the
+        finished count and the total, on the client's thread, so it must not call the client.
+        """
+        ids = [contribution_id] if isinstance(contribution_id, str) else list(contribution_id)
+        if not ids:
+            raise InvalidInputError("contribution_id is an empty list; expected at least one ID")
+        remaining, versions = reversed(ids), list[int]()
+
+        async def wait_for_remaining() -> None:
+            for item in remaining:
+                versions.append(
+                    await self._wait_for_version(part_type, item, "retracted", timeout_seconds)
+                )
+                if on_progress is not None:
+                    on_progress(len(versions), len(ids))
+
+        await gather_or_cancel(wait_for_remaining() for _ in ids[:CONCURRENT_RETRACTION_COUNT])
+        return await self._adopt_version(part_type, max(versions))
 
     async def list_contributions(
         self,

@@ -2,23 +2,29 @@
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Sequence
+from typing import Any
 
 from refbank.client.calls.base import create_message
 from refbank.client.calls.ledger import (
+    CONCURRENT_RETRACTION_COUNT,
     UPLOAD_TIMEOUT_SECONDS,
     LedgerCalls,
+    convert_retraction_result,
     format_contribution_path,
 )
 from refbank.client.selection import Selection
 from refbank.concurrency import gather_or_cancel
-from refbank.errors import InvalidInputError, NotFoundError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
+from refbank.protocol.limits import PAGE_SIZE
+from refbank.protocol.messages import BulkRetractionRequest
 from refbank.protocol.reviews import HeldContribution, RejectionRequest
 
-_CONCURRENT_RETRACTION_COUNT = 8
+_BULK_TIMEOUT_SECONDS = 120.0
 
 
 class ReviewCalls(LedgerCalls):
@@ -110,11 +116,31 @@ class ReviewCalls(LedgerCalls):
         contribution_ids: Sequence[str],
         *,
         reason: str,
-        timeout_seconds: float = TIMEOUT,
+        timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
     ) -> list[ContributionRecord | UnmatchedRetraction]:
-        """Retract each contribution, within `timeout_seconds` each. Repeat it after an error."""
+        """Retract all, within `timeout_seconds` for each 10,000. Repeat it after an error."""
         if isinstance(contribution_ids, str):
             raise InvalidInputError(f"contribution_ids={contribution_ids!r:.80}; expected a list")
+        path, ids = format_path(part_type, "retractions"), list(contribution_ids)
+        results: list[ContributionRecord | UnmatchedRetraction] = []
+        # Single calls repeat the error of an ID, and also serve a station and older nodes.
+        with contextlib.suppress(NotFoundError, AuthenticationError):
+            for start in range(0, len(ids), PAGE_SIZE):
+                page = ids[start : start + PAGE_SIZE]
+                message = create_message(
+                    BulkRetractionRequest, reason=reason, contribution_ids=page
+                )
+                bodies = await self._request_ledger(
+                    part_type, "POST", path, list[dict[str, Any]], timeout_seconds, message=message
+                )
+                results += map(convert_retraction_result, bodies)
+        return results + await self._retract_singly(
+            part_type, ids[len(results) :], reason, timeout_seconds
+        )
+
+    async def _retract_singly(
+        self, part_type: str, contribution_ids: list[str], reason: str, timeout_seconds: float
+    ) -> list[ContributionRecord | UnmatchedRetraction]:
         remaining, records = iter(contribution_ids), {}
 
         async def retract_remaining() -> None:
@@ -123,7 +149,7 @@ class ReviewCalls(LedgerCalls):
                     part_type, contribution_id, reason=reason, timeout_seconds=timeout_seconds
                 )
 
-        await gather_or_cancel(retract_remaining() for _ in range(_CONCURRENT_RETRACTION_COUNT))
+        await gather_or_cancel(retract_remaining() for _ in range(CONCURRENT_RETRACTION_COUNT))
         return [records[contribution_id] for contribution_id in contribution_ids]
 
     async def list_receipt_keys(self, *, timeout_seconds: float = TIMEOUT) -> list[str]:

@@ -22,7 +22,7 @@ from refbank.protocol.limits import (
     MAX_WAIT_SECONDS,
     validate_name,
 )
-from refbank.protocol.messages import RetractionRequest
+from refbank.protocol.messages import BulkRetractionRequest, RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
 from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
@@ -40,6 +40,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.review_responses import ResendDelays
 from refbank.server.api.routes import (
+    ADMINISTRATORS,
     CONTRIBUTORS,
     EVERYONE,
     PART_TYPE,
@@ -49,6 +50,7 @@ from refbank.server.api.routes import (
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
+from refbank.server.ledger.bulk_retractions import retract_contributions
 from refbank.server.ledger.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.node import Node
@@ -85,6 +87,13 @@ class ContributionApi:
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
             Endpoint("PUT", item + "/retraction", self.retract_contribution, CONTRIBUTORS, "group"),
             Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
+            Endpoint(
+                "POST",
+                PART_TYPE + "/retractions",
+                self.retract_contributions,
+                ADMINISTRATORS,
+                "group",
+            ),
             Endpoint("GET", PART_TYPE + "/stations", self.list_stations, READERS, "group"),
         ]
 
@@ -192,6 +201,20 @@ class ContributionApi:
             record = await ingest.read_contribution(retraction.contribution_id)
             await self._authorize_station_retraction(credential.subject, record.receipt)
         return create_json_response(await ingest.retract_contribution(retraction))
+
+    async def retract_contributions(self, request: web.Request) -> web.Response:
+        message, retracted_at = await read_message(request, BulkRetractionRequest), time.time()
+        retractions = [
+            Retraction(
+                contribution_id=validate_name(contribution_id, "contribution_id"),
+                retracted_by=request[CREDENTIAL_KEY].subject,
+                reason=message.reason,
+                retracted_at=retracted_at,
+            )
+            for contribution_id in message.contribution_ids
+        ]
+        archive, ingest = await self._open_ledger(request)
+        return create_json_response(await retract_contributions(archive, ingest, retractions))
 
     async def list_unmatched_retractions(self, request: web.Request) -> web.Response:
         _, ingest = await self._open_ledger(request)

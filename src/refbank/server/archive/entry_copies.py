@@ -11,6 +11,7 @@ from __future__ import annotations
 import contextlib
 import logging
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -33,6 +34,7 @@ from refbank.system.files import (
 ENTRY_COPY_FORMAT_VERSION = 1
 ENTRY_COPIES_PATH = "/internal/entry-copies"
 PART_TYPES_DIRECTORY_NAME = "part-types"
+_WRITE_THREAD_COUNT = 8
 _KINDS = ("contribution", "retraction", "withdrawal")
 
 EntriesByPartType = dict[str, list[Entry]]
@@ -43,6 +45,10 @@ logger = logging.getLogger(__name__)
 class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
     entry: Contribution | Retraction | Withdrawal
+
+
+def _encode_copy(entry: Entry) -> bytes:
+    return msgspec.json.encode(_EntryCopy(format_version=ENTRY_COPY_FORMAT_VERSION, entry=entry))
 
 
 class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,16 +102,22 @@ class EntryCopies:
         kind, identifier = get_entry_key(entry)
         return self.directory / f"{validate_name(identifier, 'contribution_id')}.{kind}"
 
+    def _has_copy(self, entry: Entry) -> bool:
+        return read_checked_file(self._get_path(entry)) == _encode_copy(entry)
+
+    def _write_copy(self, entry: Entry) -> None:
+        write_checked_file(self._get_path(entry), _encode_copy(entry))
+
     def write_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a copy of each entry is durable."""
         if not entries:
             return
         create_directory(self.directory)
-        for entry in entries:
-            copy = _EntryCopy(format_version=ENTRY_COPY_FORMAT_VERSION, entry=entry)
-            path, content = self._get_path(entry), msgspec.json.encode(copy)
-            if read_checked_file(path) != content:
-                write_checked_file(path, content)
+        if len(missing := [entry for entry in entries if not self._has_copy(entry)]) == 1:
+            self._write_copy(missing[0])
+        elif missing:  # Concurrent syncs share the file system's journal commits.
+            with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as pool:
+                list(pool.map(self._write_copy, missing))
         sync_directory(self.directory)  # An equal file may come from a writer that has not synced.
 
     def write_versions(self, store: PartTypeStore, after_version: int) -> None:

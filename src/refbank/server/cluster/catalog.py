@@ -43,6 +43,8 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     published_at: float
     merge_slowdown: float = 1.0  # the duration of recent merges over their estimate
     retracted_version: int | None = None  # as in HeadStatement
+    retraction_budget: int | None = None  # of the next version; see retraction_budget.py
+    deferred_retraction_count: int = 0  # They stay in the tail.
 
 
 class Rollback(msgspec.Struct, frozen=True, kw_only=True):

@@ -68,6 +68,15 @@ def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None)
     return prefix if contribution_id is None else f"{prefix}{contribution_id}/"
 
 
+def list_prefixes_except_retractions(part_type: str) -> list[str]:
+    """Return the prefixes of all of a tail's other keys."""
+    return [
+        format_contribution_key(part_type, ""),
+        format_withdrawal_prefix(part_type),
+        f"{format_tail_prefix(part_type)}sequences/",
+    ]
+
+
 def format_deferred_withdrawals_key(part_type: str, contribution_id: str) -> str:
     return f"{REVIEWS}withdrawals/{part_type}/{contribution_id}"
 

@@ -41,7 +41,7 @@ def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
 
 @dataclass(frozen=True)
 class Tail:
-    """Entries in order of acknowledgement. A tail only grows until a commit deletes all of it."""
+    """Entries in order of acknowledgement. A tail only grows until the next commit."""
 
     contributions: tuple[Contribution, ...] = ()
     retractions: tuple[Retraction, ...] = ()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import itertools
 import logging
 import time
@@ -10,6 +11,7 @@ from collections import defaultdict
 from dataclasses import dataclass, replace
 
 from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
+from refbank.banks.contributions import ContributionTable
 from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
@@ -26,6 +28,7 @@ from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.progress import create_progress, create_tree_progress
+from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
@@ -57,7 +60,8 @@ class Publication:
         self._part_type = archive.part_type
         self._head: Head | None = None
         self._version = 0  # the number that it publishes
-        self._merged = Tail()
+        self._merged = Tail()  # with the retractions that `_budget` has deferred
+        self._budget = RetractionBudget(INITIAL_BUDGET)
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
         self.is_committing, self.merge_progress = False, MergeProgress()
@@ -93,7 +97,7 @@ class Publication:
         return result
 
     async def publish_version(self) -> None:
-        """Commit one version that lists everything acknowledged before the commit."""
+        """Commit one version that lists every contribution acknowledged before the commit."""
         started_at = time.monotonic()
         seen = await self._read_tail(hold=False)
         if self._pending_key not in seen.records:
@@ -101,6 +105,7 @@ class Publication:
         self._head = decode_head(seen.records, self._name)
         first_version = max(decode_first_version(seen.records), self._part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
+        self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         self.compaction = self._archive.compaction.get_stored(self._draft)
@@ -174,8 +179,9 @@ class Publication:
     async def _merge_tail(self, tail: Tail) -> Manifest:
         new = tail.subtract(self._merged)
         await self._archive.fetcher.fetch_blobs(new.list_blobs())
+        budget = replace(self._budget)  # A cancelled or failed round spends nothing.
         try:
-            draft = await self._build_draft(new, recompute=False)
+            draft = await self._build_draft(await self._limit_tail(new, budget), recompute=False)
         except MissingBlobError as error:
             if self.compaction is not None and error.digest in self.compaction.list_blobs():
                 self._archive.compaction.discard_compaction(self.compaction)
@@ -184,10 +190,34 @@ class Publication:
             if self._draft is None or error.digest not in self._draft.list_recomputable_blobs():
                 raise
             logger.warning("no reachable node has blob %s; recomputing the bank", error.digest)
+            budget = self._budget  # This rescores the whole history anyway.
             draft = await self._build_draft(new, recompute=True)
         await self._archive.collector.protect_blobs(draft.list_blobs(), self._head_version)
-        self._draft, self._merged = draft, tail
+        self._draft, self._merged, self._budget = draft, tail, budget
         return draft
+
+    async def _estimate_retractions(self, rows: ContributionTable) -> list[int]:
+        costs: list[int] = await self._archive.fetcher.run_with_blobs(
+            functools.partial(
+                self._services.workers.run_function,
+                self._name,
+                "refbank.banks.retraction_costs:estimate_retraction_costs",
+                *(self._archive.store.directory, self._draft, rows),
+            )
+        )
+        return costs
+
+    async def _limit_tail(self, new: Tail, budget: RetractionBudget) -> Tail:
+        """Return `new` with only the retractions that this version applies."""
+        if self._draft is None or not new.retractions:
+            return new
+        retractions = await budget.select_retractions(
+            self._archive.store.history,
+            new.retractions,
+            self._draft.vector_count,
+            self._estimate_retractions,
+        )
+        return replace(new, retractions=tuple(retractions))
 
     async def _reserve_bases(self, new: Tail) -> bool:
         """Return whether the draft may write new bases: its change is large, and they fit."""
@@ -295,6 +325,8 @@ class Publication:
             published_at=time.time(),
             merge_slowdown=decisions.compute_slowdown(slowdown, elapsed_seconds, sum(estimates)),
             retracted_version=self._find_retracted_version(),
+            retraction_budget=self._budget.compute_next_limit(elapsed_seconds),
+            deferred_retraction_count=self._budget.deferred_count,
         )
         transaction = decisions.create_commit_transaction(
             self._name, head, self._lease.token, seen, reset_keys

@@ -53,8 +53,8 @@ BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
 class _CopiedVersion(NamedTuple):
     blobs: BlobStore
     head: Manifest
-    index: PackIndex
-    unpacked: list[str]  # the permanent blobs that `index` lacks, oldest first
+    pack_index: PackIndex
+    unpacked: list[str]  # the permanent blobs that `pack_index` lacks, oldest first
 
 
 def find_manifest(client: Client, part_type: str, version: int | None = None) -> Manifest | None:

@@ -29,26 +29,19 @@ from refbank.errors import (
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.ledger import Receipt, compute_contribution_id
+from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.stations import (
-    MAX_REASON_LENGTH,
-    MAX_REPORTED_ID_COUNT,
     ReceivedReport,
-    ReportedDefect,
-    StationReport,
 )
 from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.approvals import Approvals
-from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
-from refbank.station.contributions.untracked_contributions import is_id_shared
-from refbank.station.contributions.withdrawals import list_withdrawn_batches
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection import calibration_export
 from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
@@ -68,8 +61,9 @@ from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.source import ClientSource
 from refbank.station.replica.status import ScoringMode
 from refbank.station.reports import ReportSender
-from refbank.station.results import HeldUpload, StationState, Verdict
+from refbank.station.results import StationState, Verdict
 from refbank.station.state_directory import open_state_directory
+from refbank.station.state_reader import StateReader
 from refbank.system.cores import count_available_cores
 from refbank.vectors import convert_to_rows, quote_shape
 
@@ -79,7 +73,6 @@ DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
 DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
 INSPECTION_TIMEOUT_SECONDS = 10.0
-_REPORT_TIMEOUT_SECONDS = 2.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
 _MAX_DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 1024
@@ -183,7 +176,6 @@ class Station:
             stack.callback(self._audit.close)
             self._reference_set = ReferenceSet(self._database, disk_budget_bytes)
             properties = self._database.read_properties()
-            self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
             self._floor = VersionFloor(directory / "floor")
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
             type_binding = PartTypeBinding(self._database, client)
@@ -225,6 +217,22 @@ class Station:
                 self._database, self._reference_set, min_patch_count, self._reports.request_report
             )
             self._known_defects = KnownDefects(directory, self._reports.request_report)
+            self._state_reader = StateReader(
+                station_id=station_id,
+                audit=self._audit,
+                bank=self._bank,
+                binding=self._binding,
+                calibrator=self._calibrator,
+                database=self._database,
+                floor=self._floor,
+                known_defects=self._known_defects,
+                monitor=self._monitor,
+                outcomes=self._outcomes,
+                paths=self._paths,
+                reference_set=self._reference_set,
+                reports=self._reports,
+                synchronizer=self._synchronizer,
+            )
             self._reports.start()
             stack.callback(self._reports.close)
             self._inspector = Inspector(
@@ -423,8 +431,7 @@ class Station:
             if self._synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.
                 self._calibrator.request_version(properties.checked_version)
-                self._has_foreign_uploads = is_id_shared(properties.foreign_discoveries or ())
-                if self._has_foreign_uploads:
+                if self._state_reader.has_foreign_uploads():
                     logger.error("another PC contributes as station_id=%r", self.station_id)
                 self._reports.request_report()
             return receipts
@@ -562,113 +569,9 @@ class Station:
         self._check_open()
         return self._audit.list_records(part_id, limit)
 
-    def _needs_recalibration(self) -> bool:
-        threshold = self._calibrator.threshold
-        return threshold is not None and threshold.needs_recalibration
-
     def _send_report(self, session_id: str) -> ReceivedReport:
-        client, floor = self._bank.client, self._floor.value
-        if client.get_cluster_identity() != self._binding.identity:
-            self._binding.check_cluster(_REPORT_TIMEOUT_SECONDS)
-        choice = self._paths.select_paths()
-        threshold, rates = self._calibrator.threshold, self._outcomes.compute_rates()
-        if not self._is_closed:
-            bank = self._get_bank(_REPORT_TIMEOUT_SECONDS)
-            self._known_defects.check_newest_version(bank, threshold)
-        defects = [
-            ReportedDefect(state.defect_id, tuple(state.contribution_ids), state.is_overridden)
-            for state in self._known_defects.list_states()
-            if state.would_pass or state.is_corrupt
-        ]
-        defects.sort(key=lambda defect: defect.is_overridden)
-        stall = self._paths.get_status().describe_stall(time.monotonic())
-        unconfirmed_ids = list(self._reference_set.list_unconfirmed_batches())
-        report = StationReport(
-            session_id=session_id,
-            part_type_id=self._bank.part_type_id,
-            version=None if floor is None else floor[0],
-            needs_recalibration=self._needs_recalibration(),
-            has_shared_id=self._has_foreign_uploads,
-            scoring=choice.paths[0],
-            scoring_reason=choice.reason[:MAX_REASON_LENGTH],
-            loaded_version=self._paths.get_status().version or None,
-            replica_stall=stall and stall[:MAX_REASON_LENGTH],
-            is_closed=self._is_closed,
-            threshold=None if threshold is None else threshold.calibration.threshold,
-            recent_part_count=rates.part_count,
-            reject_rate=rates.reject_rate,
-            uninspected_share=rates.uninspected_share,
-            has_shift=self._monitor.has_shift,
-            unconfirmed_batch_count=len(unconfirmed_ids),
-            unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
-            passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
-        )
-        return client.send_station_report(
-            self.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
-        )
-
-    def _compute_contribution_id(self, entry: OutboxEntry) -> str:
-        return compute_contribution_id(self.part_type, self.station_id, entry.digest)
+        return self._state_reader.send_report(session_id, self._is_closed)
 
     def get_state(self) -> StationState:
         self._check_open()
-        with self._database.open_transaction():
-            patch_count, waiting_count = self._reference_set.count_patches()
-            entries = Outbox(self._database).list_entries()
-            quarantined_ids = self._reference_set.list_quarantined_batch_ids()
-            floor, error = self._floor.value, self._synchronizer.last_error
-            threshold, cluster = self._calibrator.threshold, self._binding.identity
-            choice, replica = self._paths.select_paths(), self._paths.get_status()
-            unconfirmed = self._reference_set.list_unconfirmed_batches()
-            rates, defects = self._outcomes.compute_rates(), self._known_defects.list_states()
-            withdrawn_ids = list_withdrawn_batches(self._database)
-            suspects = [entry for entry in entries if entry.is_suspect(quarantined_ids)]
-            return StationState(
-                patch_count=patch_count,
-                waiting_patch_count=waiting_count,
-                discarded_patch_count=self._database.read_properties().discarded_patch_count,
-                unsent_contribution_count=sum(
-                    e.is_unsent() and not e.awaits_review() for e in entries
-                ),
-                used_disk_bytes=self._database.count_used_bytes(),
-                quarantined_batch_ids=[i for i in quarantined_ids if i not in withdrawn_ids],
-                withdrawn_batch_ids=list(withdrawn_ids),
-                unconfirmed_batch_ids=list(unconfirmed),
-                unconfirmed_reasons=unconfirmed,
-                held_uploads=[
-                    HeldUpload(
-                        contribution_id=self._compute_contribution_id(entry),
-                        batch_ids=entry.batch_ids,
-                        reason=entry.review_reason,
-                        is_stored=entry.review_state == "held",
-                    )
-                    for entry in filter(OutboxEntry.awaits_review, entries)
-                ],
-                rejected_contribution_ids=[
-                    self._compute_contribution_id(entry)
-                    for entry in entries
-                    if entry.review_state == "rejected"
-                ],
-                suspect_contribution_ids=list(map(self._compute_contribution_id, suspects)),
-                suspect_batch_ids=sorted(
-                    {i for entry in suspects for i in entry.list_suspect_batch_ids(quarantined_ids)}
-                ),
-                floor_version=None if floor is None else floor[0],
-                calibration=None if threshold is None else threshold.calibration,
-                needs_recalibration=self._needs_recalibration(),
-                known_defects=defects,
-                blocking_defect_ids=[item.defect_id for item in defects if item.blocks_passes()],
-                has_shift=self._monitor.has_shift,
-                recent_part_count=rates.part_count,
-                reject_rate=rates.reject_rate,
-                uninspected_share=rates.uninspected_share,
-                has_shared_id=self._has_foreign_uploads or self._reports.has_concurrent_session,
-                cluster_id=None if cluster is None else cluster.cluster_id,
-                last_sync_error=None if error is None else str(error),
-                audit_error=self._audit.error,
-                unaudited_verdict_count=self._audit.dropped_count,
-                scoring=choice.paths[0],
-                scoring_reason=choice.reason,
-                replica_version=replica.version or None,
-                replica_error=None if replica.error is None else str(replica.error),
-            )
+        return self._state_reader.read_state()

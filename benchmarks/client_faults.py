@@ -1,4 +1,4 @@
-"""How stations' clients fare when a node is paused or killed, and when they all start at once.
+"""How stations' clients fare when a node is paused or killed.
 
     python benchmarks/client_faults.py --profile overlapping --capacity 200000 --tls --directory DIR
 
@@ -15,7 +15,7 @@ from cluster_scoring import Phases
 
 from refbank.simulation.uploading import fill_part_types
 
-PHASE_NAMES = ("quiet", "paused", "killed", "restart")
+PHASE_NAMES = ("quiet", "paused", "killed")
 DURATION_SECONDS = 24
 
 
@@ -30,8 +30,6 @@ def main():
     parser.add_argument("--node-source", help="the directory of the refbank package that nodes run")
     parser.add_argument("--rate", type=float, default=48, help="parts per second")
     parser.add_argument("--line-size", type=int, default=6)
-    parser.add_argument("--restart-station-count", type=int, default=384)
-    parser.add_argument("--restart-rate", type=float, help="default: --rate")
     parser.add_argument("--phases", nargs="*", choices=PHASE_NAMES, default=PHASE_NAMES)
     options = parser.parse_args()
     cores, size, count = sorted(os.sched_getaffinity(0)), options.cores_per_node, options.node_count
@@ -63,16 +61,6 @@ def main():
         if "paused" in options.phases:
             phases.run_load("paused", options.rate, DURATION_SECONDS, lambda: cluster.pause_node(1))
             cluster.resume_node(1)
-        if "restart" in options.phases:
-            phases.run_load(
-                "restart",
-                options.restart_rate or options.rate,
-                DURATION_SECONDS,
-                station_count=options.restart_station_count,
-                warmup_seconds=0.025 * options.restart_station_count + 5,
-                shift_seconds=DURATION_SECONDS / 2,
-                shift_pause_seconds=0.0,
-            )
         if "killed" in options.phases:
             phases.run_load("killed", options.rate, DURATION_SECONDS, lambda: cluster.kill_node(1))
     sys.exit(1 if phases.violation_count else 0)

@@ -48,12 +48,12 @@ class Phases:
         self.process_count = process_count
         self.violation_count = 0
 
-    def run_load(self, label, rate, duration_seconds, fault=None, station_count=None, **fields):
+    def run_load(self, label, rate, duration_seconds, fault=None, **fields):
         """Offer `rate` parts per second, and call `fault` after a third of the duration."""
         line_count = max(
             round(rate / 2 / self.scenario.line_size), 2 * self.scenario.part_type_count
         )
-        station_count = station_count or line_count * self.scenario.line_size
+        station_count = line_count * self.scenario.line_size
         scenario = override_scenario(
             self.scenario,
             station_count=station_count,

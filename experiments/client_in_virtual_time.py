@@ -21,7 +21,7 @@ from refbank.errors import RefbankError
 from refbank.protocol.frames import Frame
 from refbank.protocol.messages import Replica
 from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply
-from refbank.protocol.transport import NodeUnreachableError
+from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.scoring.remote import fan_out, replicas
 
 URLS, LINE_SIZE = "abcde", 6
@@ -43,10 +43,11 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
         return self.now
 
 
-class Nodes:
-    """A Transport and a RouteSource."""
+class Nodes(Transport):
+    """Also a RouteSource."""
 
     def __init__(self, search_seconds, fault):
+        super().__init__("token")
         self._search_seconds, self._fault = search_seconds, fault
         self._queues = {url: asyncio.Lock() for url in URLS}
         self._counts = dict.fromkeys(URLS, 0)

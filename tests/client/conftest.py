@@ -8,6 +8,7 @@ import pytest
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Extension
 from refbank.protocol.frames import EXTENSION_SEPARATOR, Frame
+from refbank.protocol.handshakes import Handshakes
 from refbank.protocol.messages import Replica
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardRequest
@@ -37,7 +38,7 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
 def run_in_virtual_time(monkeypatch):
     with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
         clock = SimpleNamespace(monotonic=runner.get_loop().time)
-        for module in ("node_health", "failover", "outages", "upload_pacing"):
+        for module in ("node_health", "failover", "outages", "handshakes", "upload_pacing"):
             monkeypatch.setattr(f"refbank.protocol.{module}.time", clock)
         for module in ("replicas", "scorer"):
             monkeypatch.setattr(f"refbank.scoring.remote.{module}.time", clock)
@@ -53,6 +54,7 @@ class SimulatedCluster:
             url: SimpleNamespace(search_seconds=search_seconds, **defaults) for url in urls
         }
         self.run, self.part_urls, self.probe_urls = run, [], []
+        self.handshakes = Handshakes()
         self.health = NodeHealth(self)
         self.fan_out = FanOut(self, self.health, self, site)
 

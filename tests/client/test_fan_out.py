@@ -9,6 +9,7 @@ from refbank.errors import UnavailableError
 from refbank.protocol.messages import Replica
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import ScoreQuery, ScoreResult, ShardReply
+from refbank.protocol.transport import Transport
 from refbank.scoring.remote import fan_out
 
 
@@ -19,7 +20,7 @@ class Bank:
         self.replicas = [Replica(url=str(i), site="main", version=1, shards=(i,)) for i in (0, 1)]
         self.lower_bounds = {1: 0.0, 2: 0.0}  # that each version's router gives for shard 1
         self.newest_version, self.down_url, self.forked_url = 1, None, None
-        self._fan_out = fan_out.FanOut(None, NodeHealth(None), self, "main")
+        self._fan_out = fan_out.FanOut(None, NodeHealth(Transport("token")), self, "main")
         monkeypatch.setattr(fan_out, "request_shard_scores", self._answer_request)
         monkeypatch.setattr(fan_out, "decode_manifest", self._create_manifest)
         monkeypatch.setattr(fan_out.Router, "decode", self._create_router)

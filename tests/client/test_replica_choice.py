@@ -100,6 +100,15 @@ def test_other_sites_answer_only_while_the_local_replica_lags_or_is_down(simulat
     assert next(cluster.score_parts(30))[-1] == "plant"
 
 
+def test_no_other_node_is_contacted_soon_after_a_slow_handshake(simulate_cluster):
+    cluster = simulate_cluster("abc", search_seconds=1.0)
+    cluster.handshakes.record_duration(2.0)
+    cluster.score_parts(1)
+    assert (len(set(cluster.part_urls)), cluster.probe_urls) == (1, [])
+    cluster.score_parts(100)
+    assert len(set(cluster.part_urls)) == 3
+
+
 def test_replica_gets_parts_only_after_a_background_handshake(simulate_cluster):
     cluster = simulate_cluster("ab")
     (first_url,), _ = cluster.score_parts(1)

@@ -3,6 +3,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from refbank.protocol.handshakes import Handshakes
 from refbank.protocol.stream_pool import PooledStream, StreamPool
 
 
@@ -27,7 +28,7 @@ async def run_ready_tasks():
 def test_cancelled_request_leaves_its_connection_to_the_next(is_connected):
     async def count_handshakes():
         node = SlowNode()
-        pool = StreamPool(node.open_stream)
+        pool = StreamPool(node.open_stream, Handshakes())
         if is_connected:
             node.may_connect.set()
         request = asyncio.create_task(pool.exchange_frames(b"", ()))
@@ -46,7 +47,7 @@ def test_cancelled_request_leaves_its_connection_to_the_next(is_connected):
 def test_waiting_requests_share_two_handshakes_and_all_finish():
     async def send_requests():
         node = SlowNode()
-        pool = StreamPool(node.open_stream)
+        pool = StreamPool(node.open_stream, Handshakes())
         requests = asyncio.gather(*(pool.exchange_frames(b"", ()) for _ in range(20)))
         await run_ready_tasks()
         assert node.handshake_count == 2
@@ -57,12 +58,23 @@ def test_waiting_requests_share_two_handshakes_and_all_finish():
     assert asyncio.run(send_requests()) == [True] * 20
 
 
+async def test_requests_share_one_connection_after_a_slow_handshake():
+    node, handshakes = SlowNode(), Handshakes()
+    handshakes.record_duration(2.0)
+    pool = StreamPool(node.open_stream, handshakes)
+    requests = asyncio.gather(*(pool.exchange_frames(b"", ()) for _ in range(5)))
+    node.may_connect.set()
+    await run_ready_tasks()
+    node.may_reply.set()
+    assert (await requests, node.handshake_count) == ([True] * 5, 1)
+
+
 def test_failed_handshake_fails_the_request():
     async def refuse_connection():
         raise ConnectionRefusedError
 
     with pytest.raises(ConnectionRefusedError):
-        asyncio.run(StreamPool(refuse_connection).exchange_frames(b"", ()))
+        asyncio.run(StreamPool(refuse_connection, Handshakes()).exchange_frames(b"", ()))
 
 
 def test_cancelled_request_is_cancelled_on_the_node():
@@ -73,7 +85,9 @@ def test_cancelled_request_is_cancelled_on_the_node():
         return PooledStream(frames, Mock())
 
     async def cancel_request():
-        request = asyncio.create_task(StreamPool(open_stream).exchange_frames(b"{}\0{}", ()))
+        request = asyncio.create_task(
+            StreamPool(open_stream, Handshakes()).exchange_frames(b"{}\0{}", ())
+        )
         await run_ready_tasks()
         request.cancel()
         await run_ready_tasks()

@@ -83,6 +83,8 @@ async def race_nodes(
                 urls = list_urls()
                 overloaded_count = sum(type(e) is OverloadedError for e in failures.values())
                 untried = [url for url in urls if url not in failures and url not in running]
+                if active_count > 0:
+                    untried = [u for u in untried if health.accepts_optional_request(u, channel)]
                 if untried and overloaded_count < _MAX_OVERLOADED_COUNT:
                     if active_count == 0:  # A hedge during a handshake would only cause another.
                         hedge_at = now + hedge_seconds

@@ -89,7 +89,7 @@ class NodeHealth:
     """Use it from the event loop of `transport`, and `close` it there."""
 
     def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+        self._transport, self.handshakes = transport, transport.handshakes
         self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
         self.answered_at = -math.inf  # of any node
@@ -105,6 +105,10 @@ class NodeHealth:
 
     def is_connected(self, url: str, channel: Channel) -> bool:
         return self._nodes[url].is_connected.get(channel, False)
+
+    def accepts_optional_request(self, url: str, channel: Channel) -> bool:
+        """Return whether a request that is not necessary, such as a hedge, may go to `url`."""
+        return self.is_connected(url, channel) or not self.handshakes.get_cooldown_seconds()
 
     @contextlib.contextmanager
     def track_request(self, url: str, channel: Channel) -> Iterator[None]:
@@ -130,7 +134,8 @@ class NodeHealth:
 
     def probe_failed_nodes(self, urls: Iterable[str], channel: Channel) -> None:
         for url in urls:
-            if time.monotonic() > self._nodes[url].retry_at:
+            is_due = time.monotonic() > self._nodes[url].retry_at
+            if is_due and self.accepts_optional_request(url, channel):
                 self.start_probe(url, channel)
 
     def sort_urls(self, urls: Collection[str], channel: Channel) -> list[str]:
@@ -143,13 +148,18 @@ class NodeHealth:
         unconnected_count = sum(not self.is_connected(url, channel) for url in urls)
         for url in urls:
             node = self._nodes[url]
-            handshake_rank = (True, False, None).index(node.is_connected.get(channel))
+            # An idle HTTP connection is upgraded to frames without another handshake.
+            handshake_rank = (
+                not node.is_connected.get(channel),
+                channel not in node.is_connected,
+                not node.is_connected.get("http"),
+            )
             draw = random.expovariate(node.compute_weight(channel, unconnected_count, now))
             keys[url] = (node.get_status(now), handshake_rank, draw)
         ordered = sorted(keys, key=keys.__getitem__)
         if ordered and self.is_connected(ordered[0], channel):
             drawn_url = min(keys, key=lambda url: (keys[url][0], keys[url][2]))
-            if drawn_url != ordered[0]:
+            if drawn_url != ordered[0] and self.accepts_optional_request(drawn_url, channel):
                 self.start_probe(drawn_url, channel)
         return ordered
 
@@ -188,13 +198,22 @@ class NodeHealth:
             self._probes[key] = asyncio.create_task(self._run_probe(*key))
         return self._probes[key]
 
+    async def _is_silent(self, url: str, channel: Channel, timeout_seconds: float) -> bool:
+        if (started_at := self.handshakes.get_start_time(url)) < math.inf:  # It acts as the probe.
+            await asyncio.sleep(timeout_seconds)
+            if is_silent := self.handshakes.get_start_time(url) == started_at:
+                self._nodes[url].record_failure(Status.DOWN, time.monotonic())
+            return is_silent
+        done, _ = await asyncio.wait([self.start_probe(url, channel)], timeout=timeout_seconds)
+        outcome = done.pop().result() if done else UnavailableError()
+        return isinstance(outcome, UnavailableError) and not isinstance(outcome, OverloadedError)
+
     async def wait_until_silent(self, url: str, channel: Channel, timeout_seconds: float) -> None:
         """Return once a probe of `url` fails or is unanswered. A busy node still answers."""
         started_at = time.monotonic()
         while True:
-            done, _ = await asyncio.wait([self.start_probe(url, channel)], timeout=timeout_seconds)
-            outcome = done.pop().result() if done else UnavailableError()
-            if isinstance(outcome, UnavailableError) and not isinstance(outcome, OverloadedError):
+            await self.handshakes.wait_for_cooldown()
+            if await self._is_silent(url, channel, timeout_seconds):
                 return
             seconds = PROBE_INTERVAL_SECONDS + time.monotonic() - started_at
             await asyncio.sleep(min(seconds, CONNECT_TIMEOUT_SECONDS))
@@ -202,16 +221,22 @@ class NodeHealth:
     def select_last_answering_url(self, urls: Iterable[str]) -> str:
         return max(urls, key=lambda url: self._nodes[url].answered_at)
 
-    async def wait_for_answer(self, urls: Iterable[str], since: float, seconds: float) -> bool:
+    async def wait_for_answer(self, urls: Collection[str], since: float, seconds: float) -> bool:
         """Probe `urls`. Return whether any node answers anything within `seconds` of `since`."""
+        connecting_urls = {url for url in urls if self.handshakes.get_start_time(url) < math.inf}
         pending = {
             self.start_probe(url, "frames" if self.is_connected(url, "frames") else "http")
-            for url in urls
+            for url in set(urls) - connecting_urls
         }
-        while self.answered_at < since:
-            if not pending or (remaining_seconds := since + seconds - time.monotonic()) <= 0:
+        # A cooldown shows that a node has just finished a handshake.
+        while self.answered_at < since and not self.handshakes.get_cooldown_seconds():
+            remaining_seconds = since + seconds - time.monotonic()
+            if remaining_seconds <= 0 or not (pending or connecting_urls):
                 return False
-            _, pending = await asyncio.wait(
-                pending, timeout=remaining_seconds, return_when=asyncio.FIRST_COMPLETED
-            )
+            if pending:
+                _, pending = await asyncio.wait(
+                    pending, timeout=remaining_seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+            else:
+                await asyncio.sleep(min(remaining_seconds, PROBE_INTERVAL_SECONDS))
         return True

@@ -34,6 +34,7 @@ class OutageGuard:
     async def _watch_nodes(self) -> None:
         health = self._health
         while self._late_calls or self._is_outage():
+            await health.handshakes.wait_for_cooldown()
             now, urls = time.monotonic(), self._list_urls()
             first_urls = [health.select_last_answering_url(urls)]  # Others may cost handshakes.
             if not (

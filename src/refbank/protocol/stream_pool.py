@@ -18,6 +18,7 @@ import aiohttp
 
 from refbank.concurrency import cancel_tasks
 from refbank.protocol.frames import Frame, FrameStream, encode_frame
+from refbank.protocol.handshakes import Handshakes
 from refbank.protocol.upload_pacing import UploadPacer
 
 IDLE_SECONDS = 60.0
@@ -38,8 +39,11 @@ class PooledStream:
 
 
 class StreamPool:
-    def __init__(self, open_stream: Callable[[], Coroutine[Any, Any, PooledStream]]) -> None:
-        self._open_stream = open_stream
+    def __init__(
+        self, open_stream: Callable[[], Coroutine[Any, Any, PooledStream]], handshakes: Handshakes
+    ) -> None:
+        self._open_stream, self._handshakes = open_stream, handshakes
+        self._released: asyncio.Future[None] | None = None  # wakes the callers without a stream
         self._idle: deque[PooledStream] = deque()
         self._openings: set[asyncio.Task[None]] = set()
         self._exchanges: dict[asyncio.Future[Any], PooledStream] = {}  # by the awaited reply
@@ -74,8 +78,14 @@ class StreamPool:
         stream = self._exchanges.pop(reply)
         if reply.cancelled() or reply.exception() is not None:
             stream.close()
+            self._wake_callers()
         else:
             self._release_stream(stream)
+
+    def _wake_callers(self) -> None:
+        if self._released is not None:
+            self._released.set_result(None)
+            self._released = None
 
     async def _take_stream(self) -> PooledStream:
         # The newest stream stays open, so that the first part after a break needs no handshake.
@@ -86,12 +96,21 @@ class StreamPool:
                 if not (stream := self._idle.pop()).frames.transport.is_closing():
                     return stream
                 stream.close()
-            if len(self._openings) < _MAX_HANDSHAKE_COUNT:
+            has_stream = self._openings or self._exchanges
+            cooldown_seconds = self._handshakes.get_cooldown_seconds() if has_stream else 0.0
+            if len(self._openings) < _MAX_HANDSHAKE_COUNT and not cooldown_seconds:
                 self._openings.add(opening := asyncio.create_task(self._add_stream()))
                 opening.add_done_callback(self._finish_opening)
-            done, _ = await asyncio.wait(self._openings, return_when=asyncio.FIRST_COMPLETED)
+            openings = set(self._openings)
+            self._released = self._released or asyncio.get_running_loop().create_future()
+            done, _ = await asyncio.wait(
+                [*openings, self._released],
+                timeout=cooldown_seconds or None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
             if not self._idle:
-                done.pop().result()
+                for opening in openings & done:
+                    opening.result()
 
     async def _add_stream(self) -> None:
         async with asyncio.timeout(_OPEN_TIMEOUT_SECONDS):
@@ -105,6 +124,7 @@ class StreamPool:
     def _release_stream(self, stream: PooledStream) -> None:
         stream.used_at = time.monotonic()
         self._idle.append(stream)
+        self._wake_callers()
 
     async def close(self) -> None:
         await cancel_tasks([*self._openings, *self._exchanges])

@@ -20,6 +20,7 @@ from aiohttp.http import StreamWriter
 
 from refbank import errors
 from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
+from refbank.protocol.handshakes import Handshakes
 from refbank.protocol.identity import (
     CLUSTER_HEADER,
     CLUSTER_ID_HEADER,
@@ -210,7 +211,7 @@ class Transport:
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
         self._session: aiohttp.ClientSession | None = None
-        self.pacer = UploadPacer()
+        self.pacer, self.handshakes = UploadPacer(), Handshakes()
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
@@ -266,6 +267,7 @@ class Transport:
                 cookie_jar=aiohttp.DummyCookieJar(),
                 skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
                 read_bufsize=2**20,
+                trace_configs=[self.handshakes.create_trace_config()],
             )
         return self._session
 
@@ -300,6 +302,7 @@ class Transport:
                     headers=self._create_headers(url, headers),
                     timeout=timeout,
                     allow_redirects=False,
+                    trace_request_ctx={"url": url},
                 ) as response,
             ):
                 await self._check_response(
@@ -326,6 +329,7 @@ class Transport:
             ),
             timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
             allow_redirects=False,
+            trace_request_ctx={"url": url},
         )
         try:
             await self._check_response(url, response)
@@ -342,7 +346,9 @@ class Transport:
         """Send a frame on a pooled, upgraded connection and return the reply. Has no timeout."""
         key = (None if self._guard is None else self._guard.cluster_id, url + path)
         if (pool := self._stream_pools.get(key)) is None:
-            pool = self._stream_pools[key] = StreamPool(lambda: self._open_stream(url, path))
+            pool = self._stream_pools[key] = StreamPool(
+                lambda: self._open_stream(url, path), self.handshakes
+            )
         with _translate_connection_errors(url):
             return await pool.exchange_frames(header, body, self._select_pacer(is_paced))
 

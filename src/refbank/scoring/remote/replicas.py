@@ -68,6 +68,8 @@ class Replicas:
         connected: list[int] = []
         for url in self._health.sort_urls(shards, "frames"):
             if any(connected.count(shard) < _PREPARED_REPLICA_COUNT for shard in shards[url]):
+                if connected:
+                    await self._health.handshakes.wait_for_cooldown()
                 await asyncio.wait([self._health.start_probe(url, "frames")])
                 connected += shards[url] if self._health.is_connected(url, "frames") else ()
 
@@ -178,7 +180,12 @@ class Replicas:
             return dataclasses.replace(options, deadline=None).encode_extension(request.part_type)
 
         if is_overloaded or estimate.probe_gain_seconds > 0:
-            healthy_urls = [url for url in urls[:2] if health.get_status(url) is Status.HEALTHY]
+            healthy_urls = [
+                url
+                for url in urls[:2]
+                if health.get_status(url) is Status.HEALTHY
+                and health.accepts_optional_request(url, "frames")
+            ]
             if is_overloaded or len(healthy_urls) == 2:
                 probed_url, backlog_seconds = await self._compare_backlogs(
                     healthy_urls, encode_probe(), hedge_seconds

@@ -14,6 +14,7 @@ import os
 import random
 import tempfile
 import time
+from collections import Counter
 
 import numpy as np
 import psutil
@@ -31,9 +32,10 @@ PART_INTERVAL_SECONDS, PART_COUNT = 0.5, 24
 
 
 async def run_stations(config_path, station_count, start_time):
-    """Return each part's latency, which is infinite for a refusal, and the connection count."""
+    """Return each part's latency, infinite for a refusal, and the process's totals."""
     addresses, create_socket, latencies = [], transport.create_keepalive_socket, []
     transport.create_keepalive_socket = lambda a: addresses.append(a) or create_socket(a)
+    reasons = Counter()
     asyncio.get_running_loop().set_exception_handler(log_loop_error)
 
     async def score_part(client, due_time):
@@ -42,7 +44,8 @@ async def run_stations(config_path, station_count, start_time):
             options = {"timeout_seconds": INSPECTION_TIMEOUT_SECONDS, "fail_fast": True}
             await client.score_patches("part", PART, **options)
             latencies.append((due_time - start_time, time.time() - due_time))
-        except RefbankError:
+        except RefbankError as error:
+            reasons[str(error)[:24]] += 1
             latencies.append((due_time - start_time, np.inf))
 
     async def run_station(client):
@@ -55,7 +58,7 @@ async def run_stations(config_path, station_count, start_time):
     clients = [AsyncClient.from_config(config_path) for _ in range(station_count)]
     await asyncio.gather(*map(run_station, clients))
     await asyncio.gather(*(client.close() for client in clients))
-    return latencies, len(addresses), time.process_time()
+    return latencies, len(addresses), time.process_time(), reasons
 
 
 def run_process(*arguments):
@@ -96,14 +99,15 @@ def main():
             arguments = (cluster.client_config_path, count, time.time() + 8.0)
             results = pool.starmap(run_process, [arguments] * len(load_cores), chunksize=1)
         node_seconds += sum(sum(node.cpu_times()[:2]) for node in nodes)
-    latencies, connection_counts, load_seconds = zip(*results, strict=True)
+    latencies, connection_counts, load_seconds, reasons = zip(*results, strict=True)
     times, latencies = np.concatenate(latencies).T
     print(
         f"{np.isinf(latencies).sum()} of {len(latencies)} parts refused; slowest answer "
         f"{latencies[np.isfinite(latencies)].max(initial=0):.1f} s; last part above 0.2 s at "
         f"{times[latencies > 0.2].max(initial=0):.1f} s; "
         f"{sum(connection_counts) / count / len(load_cores):.1f} connections a station; "
-        f"CPU of the nodes {node_seconds:.0f} s, of the stations {sum(load_seconds):.0f} s"
+        f"CPU of the nodes {node_seconds:.0f} s, of the stations {sum(load_seconds):.0f} s",
+        *sum(reasons, Counter()).items(),
     )
 
 

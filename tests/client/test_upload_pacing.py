@@ -8,7 +8,7 @@ import numpy as np
 from refbank.protocol.upload_pacing import UploadPacer
 from refbank.vectors import compute_vectors_digest
 
-BODY = np.random.default_rng(0).bytes(100 * 2**16 + 1)
+BODY = np.random.default_rng(0).bytes(100 * 2**14 + 1)
 PIECE_SECONDS = 0.01
 
 

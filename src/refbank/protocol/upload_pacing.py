@@ -10,7 +10,8 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 from refbank.system.sockets import set_optional_option
 
-_PIECE_BYTES = 2**16  # also the limit of each buffer on the way, which a pause cannot empty
+_MIN_PIECE_BYTES = 2**14  # also the limit of each buffer on the way, which a pause cannot empty
+_PIECE_SECONDS = 0.001  # on a fast link, where small pieces would only cost CPU time
 _RECENT_SECONDS = 60.0  # a client without a live part for this long uploads at full speed
 # An upload earns pauses by sending, so that it also finishes beside a saturated line.
 _INITIAL_PAUSE_SECONDS = 0.25
@@ -37,6 +38,15 @@ class UploadPacer:
             if self._live_count == 0:
                 self._is_idle.set()
 
+    async def _wait_until_idle(self, timeout_seconds: float) -> float:
+        """Return the seconds that it waited."""
+        started_at = time.monotonic()
+        if self._live_count and timeout_seconds > 0:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await self._is_idle.wait()
+        return time.monotonic() - started_at
+
     async def write_chunks(
         self,
         transport: asyncio.Transport,
@@ -44,18 +54,21 @@ class UploadPacer:
         write: Callable[[memoryview], Awaitable[None]],
     ) -> None:
         """`write` must wait while the write buffer of `transport` is full."""
-        set_optional_option(transport.get_extra_info("socket"), "TCP_NOTSENT_LOWAT", _PIECE_BYTES)
-        transport.set_write_buffer_limits(_PIECE_BYTES)
-        allowed_seconds = _INITIAL_PAUSE_SECONDS
-        for view in (memoryview(chunk) for chunk in chunks):
-            for start in range(0, len(view), _PIECE_BYTES):
-                if self._live_count and allowed_seconds > 0:
-                    paused_at = time.monotonic()
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(allowed_seconds):
-                            await self._is_idle.wait()
-                    allowed_seconds -= time.monotonic() - paused_at
-                started_at = time.monotonic()
+        connection = transport.get_extra_info("socket")
+        set_optional_option(connection, "TCP_NOTSENT_LOWAT", _MIN_PIECE_BYTES)
+        transport.set_write_buffer_limits(_MIN_PIECE_BYTES)
+        # The first pieces only fill buffers, so the rate starts from a time without bytes.
+        sent_bytes, sending_seconds, paused_seconds = 0, 5 * _PIECE_SECONDS, 0.0
+        for chunk in chunks:
+            view = memoryview(chunk)
+            while view:
+                earned_seconds = (
+                    _INITIAL_PAUSE_SECONDS + _PAUSE_SECONDS_PER_SECOND * sending_seconds
+                )
+                paused_seconds += await self._wait_until_idle(earned_seconds - paused_seconds)
+                size = max(int(_PIECE_SECONDS * sent_bytes / sending_seconds), _MIN_PIECE_BYTES)
+                started_at, piece, view = time.monotonic(), view[:size], view[size:]
                 await asyncio.sleep(0)  # A live part may be waiting for the event loop.
-                await write(view[start : start + _PIECE_BYTES])
-                allowed_seconds += _PAUSE_SECONDS_PER_SECOND * (time.monotonic() - started_at)
+                await write(piece)
+                sent_bytes += len(piece)
+                sending_seconds += time.monotonic() - started_at

@@ -61,6 +61,7 @@ def compare_verdicts(station, service, parts, query, options):
     direct, served = [], []
     for index, part in enumerate(parts):
         body = part.tobytes() if "shape" in query else encode_npy(part)
+        time.sleep(options.pause_seconds)
         started_at = time.perf_counter()
         verdict = station.inspect_part(part, part_id=str(index))
         direct.append(time.perf_counter() - started_at)
@@ -68,7 +69,6 @@ def compare_verdicts(station, service, parts, query, options):
         started_at = time.perf_counter()
         answer = service.send_request("POST", f"/v1/inspect?part_id={index}&{query}", body)
         served.append(time.perf_counter() - started_at)
-        time.sleep(options.pause_seconds)
         assert (answer["outcome"], answer["score"]) == (verdict.outcome, verdict.score)
     return np.array(direct), np.array(served)
 

@@ -4,8 +4,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from refbank.errors import UnavailableError
-from refbank.replication.memory import MemoryGuard
 from refbank.system import cgroups
 from refbank.system.cores import count_available_cores
 from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
@@ -62,8 +60,6 @@ def test_version_2_limits_of_each_ancestor_apply(create_cgroups):
         },
     )
     assert read_sizes() == (2, 8, 3)
-    with pytest.raises(UnavailableError), MemoryGuard(lambda: None).reserve_bytes(2 * GIB):
-        pass
 
 
 def test_version_1_limits_apply_in_a_container_whose_mount_starts_at_its_group(create_cgroups):

@@ -132,7 +132,7 @@ async def test_a_brief_failure_of_the_plant_node_sends_nothing_over_the_link(blo
     assert (blobs.read(DIGEST), center.sent_bytes) == (CONTENT, 0)
 
 
-@pytest.mark.parametrize("fault", [None, "other encoding", "corrupt local row"])
+@pytest.mark.parametrize("fault", [None, "station", "other encoding", "corrupt local row"])
 async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, fault):
     async def report_old_bases(self):
         return True
@@ -155,10 +155,12 @@ async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, faul
         blobs.get_path(delta).write_bytes(content)
     center = MockNode(bytes(center_blobs.read(digest)))
     async with open_source(blobs, center=center) as source:
+        if fault != "station":  # A plant's node has threads for a rebuild.
+            source._reconstructor._thread_count = 1
         await source.fetch_blobs([digest])
     assert blobs.verify(digest)
     index_bytes = len(center.content) - rows[100:].nbytes
-    expected_bytes = {None: 0, "other encoding": index_bytes}.get(
+    expected_bytes = {None: 0, "station": index_bytes, "other encoding": index_bytes}.get(
         fault, index_bytes + len(center.content)
     )
     assert expected_bytes < center.sent_bytes < expected_bytes + 50_000

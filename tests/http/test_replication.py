@@ -51,7 +51,8 @@ def test_every_node_answers_with_the_age_of_its_head(send_request, shared_cluste
 def test_only_the_blobs_of_a_replica_are_served(
     send_request, shared_cluster, admin_client, published_bank
 ):
-    offered = list_replica_blobs(admin_client.get_manifest("published"))
+    manifest = admin_client.get_manifest("published")
+    offered = [*list_replica_blobs(manifest), manifest.row_changes]
     stored = BlobStore(shared_cluster.get_data_directory(0) / "part-types/published/blobs")
     others = set(stored.list_digests()) - set(offered)
     assert len(others) >= 3  # the contribution, the ledger chunk and the checkpoint

@@ -126,3 +126,38 @@ def test_cheap_searches_still_get_replicas_for_their_request_rate():
             survivors = assignment.keys() - {lost.member}
             node_rates.update(dict.fromkeys(survivors, rates[name] / len(survivors)))
         assert max(node_rates.values()) < 120
+
+
+def create_disk_hosts(count, plan=None):
+    return [
+        replace(
+            host,
+            reads_rows_from_disk=True,
+            loaded_counts={name: 4 for name in plan or () if host.member in plan[name]},
+        )
+        for host in create_hosts(count, int(0.7 * 32 * GIB), 8)
+    ]
+
+
+@pytest.mark.parametrize("node_count", [3, 4, 6, 8])
+def test_fleet_fits_with_rows_on_disk_and_a_lost_node_moves_only_its_replicas(node_count):
+    demands = [create_demand(f"p{index}") for index in range(30)]
+    plan = plan_placement(create_disk_hosts(node_count), demands, node_count)
+    assert {tuple(assignment.values()) for assignment in plan.values()} == {((0, 1, 2, 3),) * 2}
+    bank_counts = Counter(member for assignment in plan.values() for member in assignment)
+    assert max(bank_counts.values()) <= 1.35 * 60 / node_count
+    *hosts, lost = create_disk_hosts(node_count, plan)
+    later_plan = plan_placement(hosts, demands, node_count)
+    for name, assignment in later_plan.items():
+        assert list(assignment.values()) == [(0, 1, 2, 3)] * 2
+        assert plan[name].keys() - {lost.member} <= assignment.keys()
+    assert (
+        plan_placement(create_disk_hosts(node_count - 1, later_plan), demands, node_count)
+        == later_plan
+    )
+
+
+def test_nodes_plan_without_the_disk_while_one_is_of_the_previous_release():
+    demands, hosts = [create_demand(f"p{index}") for index in range(30)], create_disk_hosts(4)
+    old_hosts = [replace(host, reads_rows_from_disk=False) for host in hosts]
+    assert plan_placement([old_hosts[0], *hosts[1:]], demands) == plan_placement(old_hosts, demands)

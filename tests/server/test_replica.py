@@ -27,7 +27,7 @@ async def test_current_version_never_decreases(nodes):
         await nodes[0].submit_rows(seed)
         await nodes[0].publish_version()
         heads.append(nodes[0].catalog.heads["p"])
-    replica = BankReplica(nodes[0].archive, Mock(), None, 1)
+    replica = BankReplica(nodes[0].archive, Mock(), 1)
     for head in reversed(heads):
         await replica.follow_head(head, shards=[])
     assert replica.current.manifest.version == 2

@@ -9,22 +9,29 @@ import msgspec
 import pytest
 
 from refbank.protocol.messages import Member, PartType
+from refbank.replication.residency import RANKS
 from refbank.replication.subscriber import LoadedVersion
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
-from refbank.server.scoring.planning import Demand
+from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
 from refbank.server.scoring.replica import BankReplica
 from refbank.system.files import write_checked_file
 
 MEMBERS = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(8)]
 NAMES = [f"p{index}" for index in range(12)]
+SHARD = SimpleNamespace(
+    index=SimpleNamespace(residency="rows"), byte_counts=dict.fromkeys(RANKS, 0)
+)
 
 
 class InstantReplica(BankReplica):
+    async def change_residency(self, residency):
+        return False
+
     async def follow_head(self, head, shards):
-        self.current = LoadedVersion(head, dict.fromkeys(shards))
+        self.current = LoadedVersion(head, dict.fromkeys(shards, SHARD))
 
 
 class SimulatedCluster:
@@ -41,15 +48,17 @@ class SimulatedCluster:
                 group="main",
             )
             catalog.heads[name] = SimpleNamespace(version=1, digest="", row_count=1024)
-        self._memory_bytes = 4 * Demand(part_type, 1024, 0).shard_bytes
+        self._memory_bytes = int(
+            4.01 * Demand(part_type, 1024, 0).shard_bytes / MAX_DISK_OVERCOMMIT
+        )
         self.ready, self.starting, self.draining, self.hosts = [], [], [], {}
         for member in MEMBERS:
             peers = Mock(member=member, get_state=self.get_state)
             host = self.hosts[member] = ShardHost(
                 catalog, peers, Placement(catalog, peers), AsyncMock(), 1
             )
-            archive = Mock(store=Mock(directory=directory))
-            host.replicas = {name: InstantReplica(archive, peers, None, 1) for name in NAMES}
+            archive = Mock(store=Mock(directory=directory, blobs=Mock(directory=directory)))
+            host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
 
     def get_state(self, member):
         if member not in self.ready + self.starting + self.draining:

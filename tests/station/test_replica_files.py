@@ -30,7 +30,7 @@ def test_deleted_replica_directory_is_stored_again(cluster, line, monkeypatch, h
     with (
         socket.create_server(("127.0.0.1", 0)) as silent_node,
         Client([f"http://127.0.0.1:{silent_node.getsockname()[1]}"], cluster.admin_token) as client,
-        line.open_station(client=client, scoring="local") as station,
+        line.open_station(client=client, scoring="local", trust_stored_version=True) as station,
     ):
         station.wait_until_ready()
         assert station.inspect_part(line.sample_patches(20)).version == version

@@ -22,6 +22,7 @@ from refbank.station.inspection import floor as floor_module
 from refbank.station.inspection.calibration import Calibrator
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.replica import replica as replica_module
+from refbank.station.replica import subscriber as subscriber_module
 from refbank.station.replica.source import ClientSource
 from refbank.system.files import AtomicFile
 
@@ -310,7 +311,7 @@ def test_auto_names_what_this_pc_lacks_and_uses_the_cluster(bank_line, monkeypat
         raise KernelCheckError("the kernels are wrong")
 
     if resource == "memory":
-        monkeypatch.setattr(replica_module, "read_available_memory_bytes", lambda: 1000)
+        monkeypatch.setattr(subscriber_module, "read_available_memory_bytes", lambda: 1000)
     elif resource == "kernels":
         monkeypatch.setattr(replica_module, "compile_kernels", fail_check)
     else:

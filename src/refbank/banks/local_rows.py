@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -11,13 +12,14 @@ from numpy.typing import NDArray
 
 from refbank.banks.segments import ArrayExtent, decode_segment_header
 from refbank.banks.shards import BASE_KIND, DELTA_KIND
-from refbank.errors import InvalidInputError
+from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.storage.blobs import BlobStore
+from refbank.storage.file_reads import ReadRequest, read_ranges
 from refbank.vectors import VectorIds, Vectors
 
 HEADER_BYTES = 2**13  # holds any segment's header
-_ID_ARRAY_NAMES = {BASE_KIND: "row_ids", DELTA_KIND: "added"}
+ID_ARRAY_NAMES = {BASE_KIND: "row_ids", DELTA_KIND: "added"}
 _MANIFEST_PREFIX = b'{"format_version":'
 _MAX_MANIFEST_BYTES = 2**22
 _READ_ROW_COUNT = 2**14
@@ -47,7 +49,7 @@ def find_row_arrays(
     kind: str, extents: dict[str, ArrayExtent]
 ) -> tuple[ArrayExtent, ArrayExtent] | None:
     """Return a shard segment's IDs and their vectors; None for any other segment."""
-    ids, vectors = extents.get(_ID_ARRAY_NAMES.get(kind, "")), extents.get("vectors")
+    ids, vectors = extents.get(ID_ARRAY_NAMES.get(kind, "")), extents.get("vectors")
     if ids is None or vectors is None or (ids.dtype, vectors.dtype) != ("<i8", "<f4"):
         return None
     is_valid = len(vectors.shape) == 2 and ids.shape == vectors.shape[:1] and min(vectors.shape)
@@ -79,15 +81,20 @@ class LocalRows:
         return np.equal(self._ids[np.searchsorted(self._ids[:-1], ids)], ids)
 
     def read_vectors(self, ids: VectorIds) -> Vectors:
-        """Every ID must be present. Raises OSError if its segment has since been deleted."""
+        """Every ID must be present. Raises UnavailableError if its segment has been deleted."""
         numbers = self._numbers[np.searchsorted(self._ids, ids)]
         order = np.argsort(numbers)
-        bounds = np.searchsorted(numbers[order], self._first_numbers)
         result = np.empty((len(ids), self._dimension), np.float32)
-        for index, (path, vectors) in enumerate(self._segments):
-            # Each mapping is short-lived, so that the file does not count as resident memory.
-            for start in range(bounds[index], bounds[index + 1], _READ_ROW_COUNT):
-                targets = order[start : min(start + _READ_ROW_COUNT, bounds[index + 1])]
-                stored = np.memmap(path, "<f4", "r", vectors.start, vectors.shape)
-                result[targets] = stored[numbers[targets] - self._first_numbers[index]]
+        files = np.searchsorted(self._first_numbers, numbers[order], "right") - 1
+        starts = np.array([vectors.start for _, vectors in self._segments], np.int64)
+        row_bytes, paths = 4 * self._dimension, [os.fspath(path) for path, _ in self._segments]
+        for start in range(0, len(ids), _READ_ROW_COUNT):
+            targets, target_files = (a[start : start + _READ_ROW_COUNT] for a in (order, files))
+            positions = numbers[targets] - self._first_numbers[target_files]
+            request = ReadRequest.create(
+                paths, target_files, starts[target_files] + row_bytes * positions, row_bytes
+            )
+            if (failed_file := read_ranges(request)) >= 0:
+                raise UnavailableError(f"cannot read the rows in {paths[failed_file]}")
+            result[targets] = request.buffer.view(np.float32).reshape(len(targets), -1)
         return result

@@ -6,10 +6,10 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from refbank.banks.compaction import MAX_DELTA_FRACTION
 from refbank.banks.row_changes import subtract_ids
-from refbank.banks.segments import encode_segment, read_segment, write_segment
+from refbank.banks.segments import Arrays, encode_segment, read_segment, write_segment
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import ShardLayout
 from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend
@@ -78,18 +78,23 @@ def write_delta(
     )
 
 
-def combine_deltas(
-    blobs: BlobStore, digests: Sequence[str]
-) -> tuple[Vectors, VectorIds, VectorIds]:
-    """Return the net effect of consecutive deltas: added vectors, their IDs and removed IDs."""
-    deltas = [read_segment(blobs, digest, DELTA_KIND) for digest in digests]
+def compute_net_changes(deltas: Sequence[Arrays]) -> tuple[VectorIds, VectorIds, NDArray[np.intp]]:
+    """Return the added and removed IDs, and the former's positions among all added rows."""
     added, removed = (np.concatenate([d[name] for d in deltas]) for name in ("added", "removed"))
     ids, positions, inverse = np.unique(
         np.concatenate([added, removed]), return_index=True, return_inverse=True
     )
     balances = np.bincount(inverse, np.repeat([1, -1], [len(added), len(removed)]), len(ids))
-    vectors = np.concatenate([delta["vectors"] for delta in deltas])
-    return vectors[positions[balances > 0]], ids[balances > 0], ids[balances < 0]
+    return ids[balances > 0], ids[balances < 0], positions[balances > 0]
+
+
+def combine_deltas(
+    blobs: BlobStore, digests: Sequence[str]
+) -> tuple[Vectors, VectorIds, VectorIds]:
+    """Return the net effect of consecutive deltas: added vectors, their IDs and removed IDs."""
+    deltas = [read_segment(blobs, digest, DELTA_KIND) for digest in digests]
+    added_ids, removed_ids, positions = compute_net_changes(deltas)
+    return np.concatenate([delta["vectors"] for delta in deltas])[positions], added_ids, removed_ids
 
 
 def read_shard_ids(blobs: BlobStore, layout: ShardLayout) -> VectorIds:
@@ -109,8 +114,7 @@ def load_shard(
     backend: SearchBackend = CPU_BACKEND,
 ) -> LoadedShard:
     """Load `layout` into private memory. If `previous` is a prefix of it, read only the rest."""
-    loaded = previous.layout.list_blobs() if previous else []
-    if previous is not None and layout.list_blobs()[: len(loaded)] == loaded:
+    if previous is not None and previous.layout.is_prefix_of(layout):
         index, deltas = previous.index, layout.deltas[len(previous.layout.deltas) :]
     else:
         index = backend.load_index(read_segment(blobs, layout.base, BASE_KIND))
@@ -125,18 +129,3 @@ def load_shard(
             f"expected row_count={layout.row_count}"
         )
     return LoadedShard(layout, index)
-
-
-def rebase_shard(
-    old: LoadedShard, new: LoadedShard, backend: SearchBackend = CPU_BACKEND
-) -> LoadedShard:
-    """Return the rows of `old` on the arrays of `new`, so that the arrays of `old` can be freed.
-
-    Return `old` itself if their rows differ so much that little memory would be saved.
-    """
-    old_ids, new_ids = old.index.get_row_ids(), new.index.get_row_ids()
-    added_ids, removed_ids = subtract_ids(old_ids, new_ids), subtract_ids(new_ids, old_ids)
-    if len(added_ids) + len(removed_ids) > MAX_DELTA_FRACTION * len(old_ids):
-        return old
-    vectors = old.index.get_vectors(added_ids)
-    return LoadedShard(old.layout, backend.update_index(new.index, vectors, added_ids, removed_ids))

@@ -76,7 +76,7 @@ class ClusterVersionSource:
         self._penalty_ends: dict[str, float] = {}
         self._failing_since: dict[str, float] = {}  # for the nodes of this site
         self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
-        self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count=1)
+        self._reconstructor = Reconstructor(blobs, self.fetch_blobs)
 
     def _penalize_node(self, url: str, seconds: float) -> None:
         self._penalty_ends[url] = max(self._penalty_ends.get(url, 0.0), time.monotonic() + seconds)

@@ -22,6 +22,9 @@ class ShardLayout(msgspec.Struct, frozen=True, kw_only=True):
     def list_blobs(self) -> list[str]:
         return [self.base, *self.deltas]
 
+    def is_prefix_of(self, other: ShardLayout) -> bool:
+        return self.base == other.base and self.deltas == other.deltas[: len(self.deltas)]
+
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One version of a bank. Blob fields hold BLAKE3 digests; times are Unix seconds."""

@@ -1,8 +1,9 @@
 """Makes a segment from rows that are already here, so that only new rows cross a plant's link.
 
 A compaction's bases and a combined delta hold no new row. In order of preference, a segment is
-rebuilt from its row IDs, assembled from local rows and its other bytes, or downloaded whole. The
-result always has the segment's digest. See journal/distribution-compaction.md.
+rebuilt from its row IDs by a plant's node, assembled from local rows and its downloaded codes, or
+downloaded whole. The result always has the segment's digest.
+See journal/distribution-compaction.md.
 """
 
 from __future__ import annotations
@@ -84,10 +85,8 @@ async def _assemble_chunks(
         while start < stop:
             row, skipped_bytes = divmod(start - first_byte, row_bytes)
             row_count = min(_CHUNK_BYTES // row_bytes + 1, (stop - first_byte) // row_bytes - row)
-            try:
-                vectors = await asyncio.to_thread(rows.read_vectors, ids[row : row + row_count])
-            except OSError as error:
-                raise UnavailableError(f"a local segment is unreadable: {error}") from error
+            read = functools.partial(rows.read_vectors, ids[row : row + row_count])
+            vectors = await run_at_low_priority(read)
             yield (chunk := vectors.tobytes()[skipped_bytes:])
             start += len(chunk)
 
@@ -97,8 +96,9 @@ class Reconstructor:
         self,
         blobs: BlobStore,
         fetch_blobs: Callable[[Iterable[str]], Awaitable[None]],
-        thread_count: int,
+        thread_count: int | None = None,
     ) -> None:
+        """Only a plant's node has a `thread_count`, with which it rebuilds bases."""
         self._blobs, self._fetch_blobs, self._thread_count = blobs, fetch_blobs, thread_count
         self._rebuild_lock, self._rebuilds_after = asyncio.Lock(), 0.0
 
@@ -159,7 +159,12 @@ class Reconstructor:
         rows: LocalRows,
     ) -> bool:
         """Return whether the base is stored. Another release may encode it otherwise."""
-        if segment.sample_ids is None or time.monotonic() < self._rebuilds_after:
+        thread_count = self._thread_count
+        if (
+            not thread_count
+            or segment.sample_ids is None
+            or time.monotonic() < self._rebuilds_after
+        ):
             return False
         sample_ids = await _read_ids(remote, segment.sample_ids)
         if not rows.contains_rows(sample_ids).all():
@@ -167,7 +172,7 @@ class Reconstructor:
 
         def rebuild_base() -> None:
             release_free_memory()  # what earlier rebuilds and deltas have left adds to the peak
-            index = build_base(rows.read_vectors, np.sort(ids), sample_ids, self._thread_count)
+            index = build_base(rows.read_vectors, np.sort(ids), sample_ids, thread_count)
             with closing(self._blobs.create_writer()) as writer:
                 for chunk in encode_base(index, sample_ids):
                     writer.write(chunk)
@@ -180,7 +185,7 @@ class Reconstructor:
                 return False
             try:
                 await run_at_low_priority(rebuild_base)
-            except (UnavailableError, InvalidInputError, FileNotFoundError) as error:
+            except (UnavailableError, InvalidInputError) as error:
                 logger.warning(
                     "downloading base %s; its rebuild failed: %s", download.digest, error
                 )

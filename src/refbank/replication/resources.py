@@ -7,8 +7,6 @@ from collections.abc import Collection
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest
 
-STEADY_MEMORY_FACTOR = 1.4  # of the float32 rows
-COMPACTION_MEMORY_FACTOR = 3.0  # The measured peak is 2.9.
 _INDEX_FACTOR = 1.25  # a base's size over that of its float32 rows
 # Left for the station's own state, above all its version floor.
 _MAX_DISK_RESERVE_BYTES = 256 * 2**20
@@ -37,10 +35,10 @@ def check_disk_space(download_bytes: int, free_bytes: int, total_bytes: int) -> 
         )
 
 
-def check_memory(manifest: Manifest, factor: float, available_bytes: int) -> None:
-    needed_bytes = int(factor * 4 * manifest.dimension * manifest.row_count)
-    if needed_bytes > available_bytes:
+def check_memory(code_bytes: int, available_bytes: int) -> None:
+    """Rows can stay on the disk, but codes cannot."""
+    if code_bytes > available_bytes:
         raise ResourceError(
-            f"the replica needs {needed_bytes:,} bytes of memory for "
-            f"row_count={manifest.row_count}, and {available_bytes:,} are available"
+            f"the replica needs {code_bytes:,} bytes of memory for its codes, and "
+            f"{available_bytes:,} are available"
         )

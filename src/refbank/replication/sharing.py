@@ -132,8 +132,15 @@ class HostRegistry:
 class SharingSource:
     """A BlobSource that asks this PC's other replicas before `source`."""
 
-    def __init__(self, source: BlobSource, blobs: BlobStore, registry: HostRegistry) -> None:
+    def __init__(
+        self,
+        source: BlobSource,
+        blobs: BlobStore,
+        registry: HostRegistry,
+        lock_name: str = "download",
+    ) -> None:
         self._source, self._blobs, self._registry = source, blobs, registry
+        self._lock_name = lock_name
 
     def _link_blobs(self, digests: list[str]) -> list[str]:
         blobs = self._blobs
@@ -154,7 +161,7 @@ class SharingSource:
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
         if not (missing := await self.link_blobs(digests)):
             return
-        lock = self._registry.create_lock("download")
+        lock = self._registry.create_lock(self._lock_name)
         while not lock.try_acquire():
             await asyncio.sleep(LOCK_POLL_SECONDS)
         try:

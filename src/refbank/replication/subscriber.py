@@ -3,42 +3,61 @@
 from __future__ import annotations
 
 import asyncio
+import errno
 import functools
+import logging
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from refbank.banks.shards import LoadedShard, load_shard, rebase_shard
 from refbank.banks.store import read_manifest
 from refbank.concurrency import gather_or_cancel
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.manifests import Manifest
+from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.scores import ScoreQuery
-from refbank.replication.memory import MemoryGuard
+from refbank.replication.residency import RANKS
+from refbank.replication.row_files import RowFiles
+from refbank.replication.shard_loading import OpenShard, open_shard
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.replication.version_selection import Candidate, select_version
-from refbank.search import ExactIndex, prepare_indexes
+from refbank.search import ExactIndex, Residency, prepare_indexes
 from refbank.storage.blobs import BlobStore, run_with_blobs
-from refbank.system.files import read_checked_file, write_checked_file
+from refbank.storage.file_reads import prepare_reads
+from refbank.system.files import create_directory, read_checked_file, write_checked_file
 from refbank.system.memory import release_free_memory
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
 class LoadedVersion:
     manifest: Manifest
-    shards: dict[int, LoadedShard] = field(default_factory=dict)
+    shards: dict[int, OpenShard] = field(default_factory=dict)  # replaced, never changed
     rebuilt_index: ExactIndex | None = None  # all rows, for a version that has left retention
     is_committed: bool = False
     used_at: float = field(default_factory=time.monotonic)
 
     def get_indexes(self, shards: Sequence[int]) -> list[ExactIndex] | None:
-        if all(shard in self.shards for shard in shards):
-            return [self.shards[shard].index for shard in shards]
+        loaded = self.shards  # Read once: a new router replaces all shards together.
+        if all(shard in loaded for shard in shards):
+            return [loaded[shard].index for shard in shards]
         if self.rebuilt_index is not None and len(shards) == len(self.manifest.shards):
             return [self.rebuilt_index]
         return None
+
+    def list_row_files(self) -> list[str]:
+        return [digest for shard in self.shards.values() for digest in shard.layout.list_blobs()]
+
+
+def find_predecessor(candidates: Iterable[OpenShard], layout: ShardLayout) -> OpenShard | None:
+    """Return the shard whose layout is the longest prefix of `layout`."""
+    return max(
+        (candidate for candidate in candidates if candidate.layout.is_prefix_of(layout)),
+        key=lambda candidate: (len(candidate.layout.deltas), RANKS[candidate.index.residency]),
+        default=None,
+    )
 
 
 class Subscriber:
@@ -48,18 +67,9 @@ class Subscriber:
     `select_version` and `list_versions`; the other methods belong to one event loop.
     """
 
-    def __init__(
-        self,
-        directory: Path,
-        blobs: BlobStore,
-        source: BlobSource,
-        memory: MemoryGuard,
-        *,
-        rebases: bool = False,
-    ) -> None:
-        """`rebases` bounds a compaction's memory, for a subscriber that keeps only one version."""
-        self._rebases = rebases
-        self.blobs, self._source, self._memory = blobs, source, memory
+    def __init__(self, directory: Path, blobs: BlobStore, source: BlobSource) -> None:
+        self.blobs, self._source, self.files = blobs, source, RowFiles(blobs)
+        self.selection_count = 0  # Concurrent increments may be lost.
         self.current: LoadedVersion | None = None
         self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
         self._load_lock = asyncio.Lock()
@@ -84,6 +94,7 @@ class Subscriber:
             return None
         loaded, indexes = candidates[selected]
         loaded.used_at = time.monotonic()
+        self.selection_count += 1
         return loaded.manifest, indexes
 
     async def fetch_manifest(self, digest: str) -> Manifest:
@@ -99,62 +110,146 @@ class Subscriber:
             loaded.used_at = time.monotonic()
             return loaded
         manifest = await self.fetch_manifest(digest)
-        segments = [blob for shard in shards for blob in manifest.shards[shard].list_blobs()]
+        layouts = {shard: manifest.shards[shard] for shard in shards}
+        segments = [blob for layout in layouts.values() for blob in layout.list_blobs()]
         trigger_failpoint("shard-before-fetch")
         await self._source.fetch_blobs([manifest.router, *segments])
+        return await self.load_layouts(manifest, layouts, thread_count)
+
+    async def load_layouts(
+        self,
+        manifest: Manifest,
+        layouts: Mapping[int, ShardLayout],
+        thread_count: int = 1,
+        spares: Iterable[OpenShard] = (),
+    ) -> LoadedVersion:
+        """Add the shards that the version lacks. It answers only once they are prepared."""
         async with self._load_lock:
-            loaded = self._versions.get(digest) or LoadedVersion(manifest)
+            loaded = self._versions.get(manifest.digest) or LoadedVersion(manifest)
             trigger_failpoint("shard-before-load")
-            remaining = iter(set(shards) - loaded.shards.keys())
-
-            async def load_remaining() -> None:
-                for shard in remaining:
-                    load = functools.partial(self._load_shard, manifest, shard)
-                    loaded.shards[shard] = await run_with_blobs(load, self._source.fetch_blobs)
-                    if self._rebases:
-                        await self._rebase_shard(loaded, shard)
-
-            await gather_or_cancel(load_remaining() for _ in range(thread_count))
+            missing = {s: layout for s, layout in layouts.items() if s not in loaded.shards}
+            opened = await self._open_shards(missing, thread_count, spares)
+            await self._replace_shards(loaded, opened, thread_count)
             trigger_failpoint("shard-after-load")
             loaded.used_at = time.monotonic()
-            self._versions[digest] = loaded
+            self._versions[manifest.digest] = loaded
         return loaded
 
-    async def _load_shard(self, manifest: Manifest, shard: int) -> LoadedShard:
-        blobs, layout = self.blobs, manifest.shards[shard]
-        predecessor = self._find_predecessor(manifest, shard)
-        shared_count = len(predecessor.layout.list_blobs()) if predecessor else 0
-        paths = map(blobs.get_path, layout.list_blobs()[shared_count:])
-        sizes = (path.stat().st_size for path in paths if path.exists())
-        with self._memory.reserve_bytes(await asyncio.to_thread(lambda: sum(sizes))):
-            return await run_at_low_priority(lambda: load_shard(blobs, layout, predecessor))
+    async def _open_shards(
+        self,
+        layouts: Mapping[int, ShardLayout],
+        thread_count: int = 1,
+        spares: Iterable[OpenShard] = (),
+    ) -> dict[int, OpenShard]:
+        """Extend a loaded shard or one of `spares` where possible, and otherwise open the base."""
+        candidates = [*spares, *(s for v in self._versions.values() for s in v.shards.values())]
+        previous = {
+            shard: find_predecessor(candidates, layout) for shard, layout in layouts.items()
+        }
+        opened, remaining = dict[int, OpenShard](), iter(layouts)
+        shard_thread_count = max(thread_count // max(len(layouts), 1), 1)
+        del candidates
 
-    async def _rebase_shard(self, loading: LoadedVersion, shard: int) -> None:
-        """Move the current version's shard to its new base before the next base is loaded."""
-        if (current := self.current) is None or shard not in current.shards:
-            return
-        pairs = zip(current.manifest.shards, loading.manifest.shards, strict=True)
-        compacted = {index for index, (old, new) in enumerate(pairs) if old.base != new.base}
-        if shard not in compacted or compacted <= loading.shards.keys():
-            return
+        async def open_remaining() -> None:
+            for shard in remaining:
+                arguments = self.files, layouts[shard], previous[shard], shard_thread_count
+                call = functools.partial(
+                    run_at_low_priority, functools.partial(open_shard, *arguments)
+                )
+                opened[shard] = await run_with_blobs(call, self._source.fetch_blobs)
 
-        def rebase_shards() -> dict[int, LoadedShard]:
-            rebased = rebase_shard(current.shards[shard], loading.shards[shard])
-            shards = {**current.shards, shard: rebased}
-            prepare_indexes([shards[index].index for index in sorted(shards)])
-            return shards
+        await run_at_low_priority(prepare_reads)
+        await gather_or_cancel(open_remaining() for _ in range(thread_count))
+        if new := [shard for shard in layouts if previous[shard] is None]:
+            residency = self._select_initial_residency([opened[shard] for shard in new])
+            for shard in new:
+                change = functools.partial(opened[shard].change_residency, residency, thread_count)
+                opened[shard] = await run_at_low_priority(change)
+        return opened
 
-        current.shards = await run_at_low_priority(rebase_shards)
+    def _select_initial_residency(self, shards: Sequence[OpenShard]) -> Residency:
+        """Return what shards with new bases load before they answer."""
+        raise NotImplementedError
+
+    async def _replace_shards(
+        self, loaded: LoadedVersion, replacements: Mapping[int, OpenShard], thread_count: int = 1
+    ) -> None:
+        """Swap all of `replacements` in at once, with nothing left for a live part to compute."""
+        before = loaded.shards
+        shards = {**before, **replacements}
+        indexes = [shards[shard].index for shard in sorted(shards)]
+        await run_at_low_priority(lambda: prepare_indexes(indexes, thread_count=thread_count))
+        released = before.keys() - loaded.shards.keys()
+        loaded.shards = {shard: shards[shard] for shard in shards.keys() - released}
+
+    def get_residency(self) -> Residency | None:
+        """Return the lowest one among the current version's shards."""
+        shards = current.shards.values() if (current := self.current) else ()
+        return min((s.index.residency for s in shards), key=RANKS.__getitem__, default=None)
+
+    def count_bytes(self) -> int:
+        """Return the current version's memory, most of which the other versions share."""
+        shards = current.shards.values() if (current := self.current) else ()
+        return sum(shard.byte_counts[shard.index.residency] for shard in shards)
+
+    def _find_changing_shard(self, residency: Residency) -> int | None:
+        shards = self.current.shards if self.current else {}
+        return next((s for s in shards if shards[s].index.residency != residency), None)
+
+    async def change_residency(self, residency: Residency, thread_count: int = 1) -> bool:
+        """Give one shard of the current version `residency`. Return whether one has changed.
+
+        The other versions first drop its rows, which they could not share with it.
+        """
+        if self._find_changing_shard(residency) is None:
+            return False
+        async with self._load_lock:
+            current, shard = self.current, self._find_changing_shard(residency)
+            if current is None or shard is None:
+                return False
+            others = [v for v in self._versions.values() if v is not current and shard in v.shards]
+            is_promotion = RANKS[residency] > RANKS[current.shards[shard].index.residency]
+            if is_promotion and any(v.manifest.version > current.manifest.version for v in others):
+                return False  # That version is about to replace this one.
+            for loaded in others:
+                await self._change_shard(loaded, shard, "codes", 1)
+            await self._change_shard(current, shard, residency, thread_count)
         await run_at_low_priority(release_free_memory)
+        return True
 
-    def _find_predecessor(self, manifest: Manifest, shard: int) -> LoadedShard | None:
-        """Return the loaded shard whose layout is the longest prefix of the manifest's."""
-        blobs = manifest.shards[shard].list_blobs()
-        candidates = [v.shards[shard] for v in self._versions.values() if shard in v.shards]
-        prefixes = [
-            c for c in candidates if c.layout.list_blobs() == blobs[: len(c.layout.deltas) + 1]
-        ]
-        return max(prefixes, key=lambda candidate: len(candidate.layout.deltas), default=None)
+    async def _change_shard(
+        self, loaded: LoadedVersion, shard: int, residency: Residency, thread_count: int
+    ) -> None:
+        if (old := loaded.shards.get(shard)) is not None and old.index.residency != residency:
+            new = await run_at_low_priority(lambda: old.change_residency(residency, thread_count))
+            if shard in loaded.shards:
+                await self._replace_shards(loaded, {shard: new})
+
+    async def repair_row_files(self) -> None:
+        """Fetch each file again in which a read has found damage. Older versions are unloaded."""
+        for digest in list(self.files.damaged_digests):
+            logger.warning("checking the row file %s, in which a read has failed", digest)
+            current_version = self.current.manifest.version if self.current else 0
+            self._versions = {
+                key: loaded
+                for key, loaded in self._versions.items()
+                if loaded.manifest.version >= current_version
+                or digest not in loaded.list_row_files()
+            }
+            await run_at_low_priority(functools.partial(self._delete_if_damaged, digest))
+            trigger_failpoint("replica-before-repair")
+            if any(digest in loaded.list_row_files() for loaded in self._versions.values()):
+                await self._source.fetch_blobs([digest])
+            self.files.damaged_digests.discard(digest)
+
+    def _delete_if_damaged(self, digest: str) -> None:
+        create_directory(self.blobs.directory)
+        try:
+            self.blobs.verify(digest)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            self.blobs.delete(digest)
 
     def switch_version(self, loaded: LoadedVersion) -> bool:
         """Record that `loaded` is committed. Make it current, and return True, if it is newer."""
@@ -191,8 +286,6 @@ class Subscriber:
         unused_seconds: float,
         max_count: int,
         pinned_versions: Collection[int] = (),
-        *,
-        lacks_memory: bool = False,
     ) -> None:
         """Keep the current and pinned versions, and `max_count` others that were used recently.
 
@@ -206,7 +299,7 @@ class Subscriber:
                 self.current and loaded.is_committed and version in pinned_versions
             ):
                 continue
-            is_superseded = (lacks_memory or not loaded.is_committed) and version <= current_version
+            is_superseded = not loaded.is_committed and version <= current_version
             is_unused = now - loaded.used_at > unused_seconds or not (
                 loaded.shards or loaded.rebuilt_index
             )

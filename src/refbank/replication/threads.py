@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import threading
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -16,7 +17,13 @@ def create_low_priority_executor(name: str) -> ThreadPool:
     return ThreadPool(4, name, lower_thread_priority)
 
 
-_executor = create_low_priority_executor("loader")
+_LOADER_NAME = "loader"
+_executor = create_low_priority_executor(_LOADER_NAME)
+
+
+def is_loader_thread() -> bool:
+    """No caller with a timeout waits for such a thread."""
+    return threading.current_thread().name.startswith(_LOADER_NAME)
 
 
 async def run_at_low_priority(function: Callable[[], T]) -> T:

@@ -42,7 +42,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     etcd_program: str = "etcd"
     scoring_thread_count: PositiveInt | None = None  # default: one for each available core
     merge_thread_count: PositiveInt | None = None  # likewise, at the lowest priority
-    shard_memory_bytes: PositiveInt | None = None  # default: half of the memory or its cgroup limit
+    shard_memory_bytes: PositiveInt | None = None  # default: 70% of the memory; 50% with storage
     replacement_delay_seconds: PositiveInt = 600  # until a spare replaces an unreachable node
 
     def __post_init__(self) -> None:

@@ -61,7 +61,11 @@ class Node:
         self._has_kernels = False
         core_count = count_available_cores()
         merge_thread_count = config.merge_thread_count or core_count
-        self._shard_memory_bytes = config.shard_memory_bytes or read_total_memory_bytes() // 2
+        # A storage node leaves room for its merges, and any node for its requests and page cache.
+        memory_share = 0.7 if config.member.group is None else 0.5
+        self._shard_memory_bytes = config.shard_memory_bytes or int(
+            memory_share * read_total_memory_bytes()
+        )
         create_directory(config.data_directory)
         for path in config.data_directory.glob(f"*{AtomicFile.SUFFIX}"):
             path.unlink()

@@ -8,6 +8,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.search import Residency
 from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
@@ -95,4 +96,7 @@ class StationState:
     scoring: ScoringPath  # where the next part is scored
     scoring_reason: str
     replica_version: int | None  # the loaded one
+    # What the replica holds in memory besides its codes: the rows, an int8 copy, or nothing.
+    replica_residency: Residency | None
+    replica_bytes: int  # of memory
     replica_error: str | None  # why the replica does not follow the head

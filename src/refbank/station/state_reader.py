@@ -163,5 +163,7 @@ class StateReader:
                 scoring=choice.paths[0],
                 scoring_reason=choice.reason,
                 replica_version=replica.version or None,
+                replica_residency=replica.residency,
+                replica_bytes=self.paths.replica.count_bytes() if self.paths.replica else 0,
                 replica_error=None if replica.error is None else str(replica.error),
             )

@@ -35,7 +35,6 @@ from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.stations import (
     ReceivedReport,
 )
-from refbank.replication.resources import COMPACTION_MEMORY_FACTOR, STEADY_MEMORY_FACTOR
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
 from refbank.station.cluster_binding import ClusterBinding
@@ -93,6 +92,7 @@ class Station:
         extractor_id: str | None = None,
         scoring: ScoringMode = "auto",
         thread_count: int | None = None,
+        replica_memory_bytes: int | None = None,
         disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
         audit_budget_bytes: int = DEFAULT_AUDIT_BUDGET_BYTES,
         upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
@@ -111,6 +111,8 @@ class Station:
         `thread_count` threads search the replica, and as many select a summary; by default one
         for each core, and at most 4.
         `audit_budget_bytes` bounds the stored verdicts, of which the oldest are evicted.
+        The replica keeps its rows in memory if they fit the available memory and
+        `replica_memory_bytes`, and otherwise reads them from the disk. Its codes always stay.
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
         count of the smallest calibration part.
@@ -132,6 +134,7 @@ class Station:
         self.part_type = validate_name(part_type, "part_type")
         self.station_id = validate_name(station_id, "station_id")
         for name, value in {
+            "replica_memory_bytes": replica_memory_bytes,
             "disk_budget_bytes": disk_budget_bytes,
             "upload_vectors_per_hour": upload_vectors_per_hour,
             "retention_seconds": retention_seconds,
@@ -168,6 +171,7 @@ class Station:
         self._process_id = os.getpid()
         self._outcomes = OutcomeWindow()
         self._directory = directory = Path(state_directory).absolute()
+        self._replica_memory_bytes = replica_memory_bytes
         with contextlib.ExitStack() as stack:
             self._database = stack.enter_context(
                 open_state_directory(directory, part_type, station_id, extractor_id)
@@ -267,7 +271,7 @@ class Station:
                     functools.partial(ClientSource, self._bank, self._heads.observe_head),
                     self._binding,
                     thread_count,
-                    STEADY_MEMORY_FACTOR if mode == "local" else COMPACTION_MEMORY_FACTOR,
+                    self._replica_memory_bytes,
                 )
         except (AuthenticationError, OSError) as error:
             if mode == "local":

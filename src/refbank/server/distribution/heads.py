@@ -80,7 +80,7 @@ class HeadFeed:
         while manifest_digest is not None and len(offers) < RETAINED_VERSION_COUNT:
             manifest = known.get(manifest_digest) or await archive.read_manifest(manifest_digest)
             offers[manifest_digest] = manifest
-            if digest in list_replica_blobs(manifest):
+            if digest == manifest.row_changes or digest in list_replica_blobs(manifest):
                 if not offers.keys() <= known.keys():
                     self._offers[archive.name] = offers
                 return True

@@ -7,15 +7,15 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 
 from refbank.protocol.messages import Problem
-from refbank.replication.memory import MemoryGuard
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.distribution.cache import select_relayed_blobs
 from refbank.server.scoring.placement import Placement, StageRequest
-from refbank.server.scoring.planning import Demand
+from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
 from refbank.server.scoring.replica import BankReplica
+from refbank.server.scoring.residencies import ResidencyManager
 
 # A shard is served until its new replicas have had it this long, which outlasts clients' routes.
 _HANDOVER_SECONDS = 25.0
@@ -63,7 +63,7 @@ class ShardHost:
         self._catalog, self._peers, self._placement = catalog, peers, placement
         self._archives, self._thread_count = archives, thread_count
         self.replicas: dict[str, BankReplica] = {}
-        self._memory = MemoryGuard(self._unload_superseded_versions)
+        self._residencies = ResidencyManager(catalog)
         self._load_failures = LoadFailures()
         self._surplus_since: dict[str, float] = {}
         self._assigned: dict[str, tuple[int, ...]] = {}
@@ -93,14 +93,9 @@ class ShardHost:
     async def open_replica(self, name: str) -> BankReplica:
         archive = await self._archives.open_archive(name)
         if name not in self.replicas:
-            self.replicas[name] = BankReplica(
-                archive, self._peers, self._memory, self._thread_count
-            )
+            self.replicas[name] = BankReplica(archive, self._peers, self._thread_count)
+            self.replicas[name].planned_residency = self._residencies.plan.get(name, "rows")
         return self.replicas[name]
-
-    def _unload_superseded_versions(self) -> None:
-        for replica in self.replicas.values():
-            replica.unload_unused_versions(lacks_memory=True)
 
     def _get_surplus_seconds(self, name: str) -> float:
         now = time.monotonic()
@@ -150,7 +145,8 @@ class ShardHost:
             return True
         held = {key: self._list_held_shards(key) for key in {*self.replicas, *self._loading}}
         state = self._peers.get_state(self._peers.member)
-        limit_bytes = _HANDOVER_OVERCOMMIT * state.shard_memory_bytes if state else 0
+        overcommit = _HANDOVER_OVERCOMMIT * MAX_DISK_OVERCOMMIT
+        limit_bytes = overcommit * state.shard_memory_bytes if state else 0
         limit_bytes = max(limit_bytes, self._estimate_bytes(self._assigned))
         return self._estimate_bytes(held | {name: shards}) <= limit_bytes
 
@@ -197,6 +193,8 @@ class ShardHost:
             ):
                 replica.release_shards(assigned)
         self._lacks_memory = False
+        served = {name: self._list_served_shards(name) for name in self._catalog.heads}
+        self._residencies.update_residencies(self.replicas, served, state.shard_memory_bytes)
         for name, head in self._catalog.heads.items():
             if not self._has_memory_for(name, shards := self._list_served_shards(name)):
                 shards, self._lacks_memory = self._list_held_shards(name), True
@@ -207,3 +205,4 @@ class ShardHost:
                 start_background_task(self._follow_head(name), f"load of {name}")
         for replica in self.replicas.values():
             replica.unload_unused_versions()
+            replica.start_repair()

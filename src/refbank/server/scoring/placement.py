@@ -29,7 +29,13 @@ class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
 
 def _create_host(member: Member, state: NodeState) -> Host:
     loaded_counts = {name: len(loaded.shards) for name, loaded in state.loaded.items()}
-    return Host(member, state.core_count, state.shard_memory_bytes, loaded_counts)
+    return Host(
+        member,
+        state.core_count,
+        state.shard_memory_bytes,
+        loaded_counts,
+        state.feature_level >= 1,
+    )
 
 
 class Placement:
@@ -105,12 +111,14 @@ class Placement:
             if not part_type.is_retired
             and (pool == CENTRAL_POOL or pool in part_type.settings.sites)
         ]
+        node_count = sum(m.scoring and key == pool for m, key in self.get_pools().items())
         inputs = (
             hosts,
+            node_count,
             [(d.part_type, d.shard_bytes, d.core_count, d.parts_per_second) for d in pool_demands],
         )
         if pool not in self._plans or self._plans[pool][0] != inputs:
-            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands)))
+            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands, node_count)))
         return self._plans[pool][1]
 
     def get_own_plan(self) -> dict[str, Assignment]:

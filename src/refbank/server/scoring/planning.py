@@ -18,8 +18,14 @@ _EVENT_LOOP_SECONDS_PER_PART = 0.0035  # with TLS, on a virtual machine; a node 
 # again, and the failure of a part type's other replica doubles both.
 _MAX_UTILIZATION = 0.2
 _MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
-# The only replica of a shard may exceed a node's budget, by default half of its memory.
+# The only replica of a shard may exceed a node's budget, which is a part of its memory.
 _MAX_OVERCOMMIT = 1.6
+# A node that can leave rows on its disk takes more than its budget holds as resident rows. The
+# least sufficient step spreads that evenly. At the last one, codes nearly fill the budget.
+_DISK_OVERCOMMITS = (1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 3.5)
+MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
+_MAX_FILL = 0.9  # Whole banks do not fill a node exactly.
+_LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
 # Added replicas that are not loaded yet. Each finished load can move the others.
 _MAX_PENDING_COUNT = 4
 
@@ -30,6 +36,7 @@ class Host:
     core_count: int
     memory_bytes: int
     loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, by part type
+    reads_rows_from_disk: bool = False
 
 
 @dataclass(frozen=True)
@@ -57,7 +64,10 @@ class Demand:
 
 
 class _Planner:
-    def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
+    def __init__(
+        self, hosts: Sequence[Host], demands: Sequence[Demand], load_overcommit: float
+    ) -> None:
+        self._load_overcommit = load_overcommit
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
         self._holders = {
@@ -130,6 +140,11 @@ class _Planner:
             self._reserved_bytes[member].pop(demand.name, None)
         return True
 
+    def keep_replica(self, demand: Demand, overcommit: float) -> bool:
+        """Add a replica where it is loaded, or change nothing."""
+        holders = [m for m in self._rankings[demand.name] if m in self._holders[demand.name]]
+        return self.place_replica(demand, holders, overcommit)
+
     def _count_replicas(self, demand: Demand) -> float:
         return max(sum(map(len, self.plan[demand.name].values())), 1) / demand.part_type.shard_count
 
@@ -152,7 +167,7 @@ class _Planner:
                 self._hosts[member].loaded_counts.get(demand.name) == demand.part_type.shard_count
                 and self._compute_share(demand, member) > _MIN_UTILIZATION
             ):
-                self.place_replica(demand, [member])
+                self.place_replica(demand, [member], self._load_overcommit)
 
     def add_replicas_for_load(self) -> None:
         """While a node is too busy, replicate the part type that takes the most of it."""
@@ -190,14 +205,30 @@ class _Planner:
             (m for m in expected if m in holders or (may_load and expected[m] < highest)),
             key=lambda member: (member not in holders, max(expected[member], _MAX_UTILIZATION)),
         )
-        return self.place_replica(demand, members)
+        return self.place_replica(demand, members, self._load_overcommit)
 
 
-def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[str, Assignment]:
+def _select_overcommit(hosts: Sequence[Host], demands: Sequence[Demand], node_count: int) -> float:
+    """Return the least one with which `node_count` nodes like `hosts` hold all replicas."""
+    capacity_bytes = _MAX_FILL * node_count * sum(host.memory_bytes for host in hosts) / len(hosts)
+    needed_bytes = sum(
+        d.shard_bytes
+        * d.part_type.shard_count
+        * min(d.part_type.settings.replica_count, node_count)
+        for d in demands
+    )
+    sufficient = (step for step in _DISK_OVERCOMMITS if step * capacity_bytes >= needed_bytes)
+    return next(sufficient, MAX_DISK_OVERCOMMIT)
+
+
+def plan_placement(
+    hosts: Sequence[Host], demands: Sequence[Demand], node_count: int = 0
+) -> Mapping[str, Assignment]:
     """Place the configured replicas by rendezvous hashing, then more wherever a node is busy.
 
     The shards of one replica share a node if they fit, because a query then crosses the network
     once. Load only adds replicas: moving a bank costs gigabytes, just when the nodes are busiest.
+    `node_count` is the number of scoring nodes, including those that are down.
     """
     if not hosts:
         return {demand.name: {} for demand in demands}
@@ -207,17 +238,24 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
     memory_bytes = [host.memory_bytes for host in hosts]
     if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
         demands = full_demands
-    planner = _Planner(hosts, demands)
+    overcommit, limit, lacks_nodes = 1.0, 1.0, False
+    if all(host.reads_rows_from_disk for host in hosts):  # Those of release 0.3.0 must agree.
+        overcommit, limit = _select_overcommit(hosts, demands, len(hosts)), MAX_DISK_OVERCOMMIT
+        # The room that a node's loss adds on the others must not attract their replicas.
+        lacks_nodes = overcommit > _select_overcommit(hosts, demands, max(node_count, len(hosts)))
+    planner = _Planner(hosts, demands, min(max(_LOAD_OVERCOMMIT, overcommit), limit))
     requests = [
         (index, demand)
         for demand in demands
         for index in range(min(demand.part_type.settings.replica_count, len(hosts)))
     ]
     for index, demand in sorted(requests, key=lambda request: request[0]):
-        if planner.place_replica(demand):
+        if lacks_nodes and planner.keep_replica(demand, overcommit):
+            continue
+        if planner.place_replica(demand, overcommit=overcommit):
             continue
         planner.release_reservations()
-        if not planner.place_replica(demand) and index == 0:
-            planner.place_replica(demand, overcommit=_MAX_OVERCOMMIT)
+        if not planner.place_replica(demand, overcommit=limit) and index == 0:
+            planner.place_replica(demand, overcommit=_MAX_OVERCOMMIT * limit)
     planner.add_replicas_for_load()
     return planner.plan

@@ -12,29 +12,45 @@ from refbank.banks.export import rebuild_index
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.scores import ScoreQuery
-from refbank.replication.memory import MemoryGuard
+from refbank.replication.residency import compute_usable_bytes
+from refbank.replication.shard_loading import OpenShard
 from refbank.replication.subscriber import LoadedVersion, Subscriber
 from refbank.replication.threads import run_at_low_priority
+from refbank.search import Residency
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import delete_other_blobs
 from refbank.storage.blobs import MissingBlobError
+from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
+_LOAD_MEMORY_RATIO = 2  # Other banks may be loading too.
 
 
 class BankReplica(Subscriber):
     """A subscriber that also holds staged drafts, pinned versions and old ones on request."""
 
-    def __init__(
-        self, archive: Archive, peers: Peers, memory: MemoryGuard, thread_count: int
-    ) -> None:
-        super().__init__(archive.store.directory, archive.store.blobs, archive.fetcher, memory)
+    def __init__(self, archive: Archive, peers: Peers, thread_count: int) -> None:
+        super().__init__(archive.store.directory, archive.store.blobs, archive.fetcher)
         self.archive, self._peers, self._thread_count = archive, peers, thread_count
         self._loads = SingleFlight()
         self._pin_attempted_at = -float("inf")
+        self.planned_residency: Residency = "rows"
+
+    def _select_initial_residency(self, shards: Sequence[OpenShard]) -> Residency:
+        """Without room beside the old bases, the new ones get their rows once those are gone."""
+        planned = self.planned_residency
+        extra_bytes = sum(s.byte_counts[planned] - s.byte_counts["codes"] for s in shards)
+        usable_bytes = compute_usable_bytes(
+            0, read_available_memory_bytes(), read_total_memory_bytes()
+        )
+        return planned if _LOAD_MEMORY_RATIO * extra_bytes < usable_bytes else "codes"
+
+    def start_repair(self) -> None:
+        if self.files.damaged_digests:
+            self._loads.start_task("repairing row files", self.repair_row_files)
 
     async def find_manifest(self, version: int) -> Manifest:
         """Return a committed manifest: from memory, this node's history or a storage node."""
@@ -114,16 +130,14 @@ class BankReplica(Subscriber):
                 self.current = None
             self._peers.own_state_changed.notify()
 
-    def unload_unused_versions(self, *, lacks_memory: bool = False) -> None:
+    def unload_unused_versions(self) -> None:
         pinned = self.archive.part_type.settings.pinned_versions
-        self.unload_versions(
-            _UNUSED_SECONDS, RETAINED_VERSION_COUNT, pinned, lacks_memory=lacks_memory
-        )
+        self.unload_versions(_UNUSED_SECONDS, RETAINED_VERSION_COUNT, pinned)
 
     async def delete_cached_blobs(self, relayed_digests: Collection[str] = ()) -> None:
         """Outside the storage group every blob is a cache; keep those of loaded versions."""
         kept = {d for loaded in self._versions.values() for d in loaded.manifest.list_blobs()}
-        kept.update(relayed_digests, self.archive.fetcher.downloads)
+        kept.update(relayed_digests, self.archive.fetcher.downloads, self.files.list_used_digests())
         if self.current is not None:
             kept.update(self.archive.compaction.list_reserved_blobs(self.current.manifest))
         await asyncio.to_thread(delete_other_blobs, self.archive.store.blobs, kept)

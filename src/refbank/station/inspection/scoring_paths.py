@@ -222,5 +222,5 @@ class SyncScorer:
 
         paths = self._paths.select_paths().paths
         if self._paths.mode == "auto":
-            paths = ("local", "cluster") if paths == ("local",) else ("cluster",)
+            paths = ("local", "cluster") if paths[0] == "local" else ("cluster",)
         return self._paths.run_on_paths(score_on_path, options, paths)

@@ -6,16 +6,20 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import shutil
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from refbank.concurrency import create_event_loop, gather_or_cancel, retry_with_backoff
+from refbank.concurrency import (
+    cancel_tasks,
+    create_event_loop,
+    gather_or_cancel,
+    retry_with_backoff,
+)
 from refbank.errors import (
     AuthenticationError,
     ForeignClusterError,
@@ -25,33 +29,30 @@ from refbank.errors import (
 )
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.manifests import Manifest, list_replica_blobs
+from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.replication.memory import MemoryGuard
-from refbank.replication.resources import (
-    ResourceError,
-    check_disk_space,
-    check_memory,
-    estimate_download_bytes,
-)
-from refbank.replication.shared_memory import SharedBlobStore
-from refbank.replication.sharing import HostRegistry, SharingSource, find_sharing_directory
+from refbank.replication.resources import ResourceError
+from refbank.replication.sharing import HostRegistry, find_sharing_directory
 from refbank.replication.source import HeadNotice, VersionSource
-from refbank.replication.subscriber import Subscriber
+from refbank.replication.subscriber import LoadedVersion
 from refbank.replication.threads import run_at_low_priority
 from refbank.scoring.local_scorer import LocalScorer
-from refbank.search import KernelCheckError, compile_kernels, prepare_indexes
+from refbank.search import KernelCheckError, compile_kernels
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.status import ReplicaStatus
+from refbank.station.replica.subscriber import StationSubscriber
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.storage.blobs import BlobStore
 from refbank.system.clock import read_uptime_seconds
 from refbank.system.files import create_directory
-from refbank.system.memory import read_available_memory_bytes, release_free_memory
+from refbank.system.memory import release_free_memory
+
+T = TypeVar("T")
 
 _POLL_SECONDS = 10.0
+_STEP_SECONDS = 1.0
 _UNCONFIRMED_POLL_SECONDS = 2.0
 _MAX_RETRY_SECONDS = 3.0
 _BLOCKED_RETRY_SECONDS = 15.0
@@ -82,6 +83,16 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     retraction_known_at: dict[int, float] = {}  # Unix seconds, as RetractionTimes
 
 
+async def _load_with_kernels(load: Awaitable[T]) -> T:
+    compilation = asyncio.ensure_future(run_at_low_priority(compile_kernels))
+    try:
+        result = await load
+        await compilation
+        return result
+    finally:
+        await cancel_tasks([compilation])
+
+
 class StationReplica:
     """Public methods are thread-safe. The private ones run on the replica's event loop."""
 
@@ -92,22 +103,20 @@ class StationReplica:
         create_source: Callable[[BlobStore], VersionSource],
         binding: ClusterBinding,
         thread_count: int,
-        memory_factor: float,
+        max_memory_bytes: float | None,
     ) -> None:
         """Start to load the stored version. Nothing is served or fetched before `start`."""
         self._part_type, self._binding = part_type, binding
-        self._thread_count, self._memory_factor = thread_count, memory_factor
-        self._registry = HostRegistry(find_sharing_directory(), part_type, directory / "blobs")
-        self._blobs = SharedBlobStore(directory / "blobs", self._registry)
-        self._source = create_source(self._blobs)
-        self._sharing = SharingSource(self._source, self._blobs, self._registry)
-        memory = MemoryGuard(lambda: self._unload_versions(lacks_memory=True))
-        self._subscriber = Subscriber(directory, self._blobs, self._sharing, memory, rebases=True)
+        self._thread_count, blobs = thread_count, BlobStore(directory / "blobs")
+        self._registry = HostRegistry(find_sharing_directory(), part_type, blobs.directory)
+        self._source = create_source(blobs)
+        self._subscriber = StationSubscriber(
+            directory, blobs, self._source, self._registry, thread_count, max_memory_bytes
+        )
         self._record_path = directory / "record"
         self._record = read_state_file(self._record_path, _Record)
         self.has_stored_version = self.is_loading_from_disk = self._record is not None
-        self._served: Manifest | None = None  # loaded or not
-        self._is_reading_head = False
+        self._is_reading_head = self._is_online = False
         self._recorded_at = self._scrubbed_at = time.monotonic()
         offset_seconds = read_uptime_seconds() - time.time()
         stored_times = self._record.confirmed_at if self._record else {}
@@ -123,7 +132,7 @@ class StationReplica:
             ).items()
         }
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
-        self._changed, self._update_lock = threading.Condition(), asyncio.Lock()
+        self._changed = threading.Condition()
         self._status = ReplicaStatus(behind_since=time.monotonic())
         self._loop = create_event_loop()
         self._listener: asyncio.Future[VersionListener] = self._loop.create_future()
@@ -153,7 +162,9 @@ class StationReplica:
         return scorer if is_own and not self._binding.is_refused else None
 
     def get_status(self) -> ReplicaStatus:
-        status = self._status
+        status, subscriber = self._status, self._subscriber
+        if (residency := subscriber.get_residency()) != status.residency:
+            status = dataclasses.replace(status, residency=residency)
         if required := find_required_version(self._retraction_times, read_uptime_seconds()):
             status = dataclasses.replace(status, required_version=required)
         return status if self.get_scorer() else dataclasses.replace(status, version=0)
@@ -161,6 +172,9 @@ class StationReplica:
     def get_manifest(self) -> Manifest | None:
         current = self._subscriber.current
         return current.manifest if current and self.get_scorer() else None
+
+    def count_bytes(self) -> int:
+        return self._subscriber.count_bytes()
 
     def confirm_head(self, digest: str, confirmed_at: float) -> None:
         """Record that the station has read this head from a quorum by itself."""
@@ -212,8 +226,22 @@ class StationReplica:
             self._set_status(error=error.with_traceback(None))
         self.is_loading_from_disk = False
         await asyncio.shield(self._listener)
-        tasks = [self._follow_heads(), self._watch_retractions(), self._unload_periodically()]
-        await gather_or_cancel(tasks)
+        subscriber = self._subscriber
+        steps = [
+            self._release_versions,
+            self._repair_row_files,
+            subscriber.replace_own_layouts,
+            subscriber.adjust_residency,
+            subscriber.store_codes,
+        ]
+        await gather_or_cancel(
+            [
+                self._follow_heads(),
+                self._watch_retractions(),
+                self._repeat_step(self._restore_files, _POLL_SECONDS),
+                *(self._repeat_step(step, _STEP_SECONDS) for step in steps),
+            ]
+        )
 
     async def _watch_retractions(self) -> None:
         """Read the head while an update, which may hang, keeps `_follow_head` from doing so."""
@@ -226,7 +254,7 @@ class StationReplica:
                         self._record_retraction(notice)
 
     def _record_retraction(self, notice: HeadNotice) -> None:
-        stored_version = self._served.version if self._served else 0
+        stored_version = served.version if (served := self._subscriber.served) else 0
         version, now = self._status.version or stored_version, read_uptime_seconds()
         self._retraction_times = add_notice(self._retraction_times, notice, version, now)
 
@@ -250,32 +278,21 @@ class StationReplica:
         return min(max(2 * previous_seconds, 0.1), max_seconds)
 
     async def _load_stored_version(self) -> None:
-        if self._record is None or (digest := await self._subscriber.read_served_digest()) is None:
+        if self._record is None:
             return
-        self._served = manifest = await self._subscriber.fetch_manifest(digest)
-        await self._load_shards(manifest)
+        loaded = await _load_with_kernels(self._subscriber.load_stored_version())
         await asyncio.shield(self._listener)
-        if self._record.cluster_id == get_cluster_id(self._binding.identity):
-            await self._switch_version(manifest)
+        if loaded and self._record.cluster_id == get_cluster_id(self._binding.identity):
+            await self._switch_version(loaded)
 
-    async def _load_shards(self, manifest: Manifest) -> None:
-        # Beside a serving version, one thread leaves the other cores to live parts.
-        thread_count = 1 if self._subscriber.current else self._thread_count
-        shards = range(len(manifest.shards))
-        load = self._subscriber.load_version(manifest.digest, shards, thread_count)
-        await gather_or_cancel([load, run_at_low_priority(compile_kernels)])
-
-    async def _switch_version(self, manifest: Manifest) -> None:
+    async def _switch_version(self, loaded: LoadedVersion) -> None:
         """After a crash at any step, the stored version is complete and at least the floor."""
         assert self._record is not None
         subscriber, listener = self._subscriber, self._listener.result()
-        loaded = await subscriber.load_version(manifest.digest, range(len(manifest.shards)))
+        manifest = loaded.manifest
         scorer = LocalScorer(subscriber, self._record.part_type, self._thread_count)
-        indexes = [loaded.shards[shard].index for shard in sorted(loaded.shards)]
-        await run_at_low_priority(lambda: prepare_indexes(indexes))
         trigger_failpoint("replica-before-save")
-        await subscriber.save_served_version(manifest.digest)
-        self._served = manifest
+        await subscriber.save_version(loaded)
         trigger_failpoint("replica-after-save")
         await asyncio.to_thread(listener.prepare_version, scorer, manifest)
         trigger_failpoint("replica-before-switch")
@@ -286,9 +303,7 @@ class StationReplica:
         listener.announce_version(manifest.version)
 
     async def _discard_versions(self) -> None:
-        """The blobs stay for now: each is named after its content, so it may be of use again."""
-        self._scorer = self._served = None
-        self._retraction_times = {}
+        self._scorer, self._retraction_times = None, {}
         had_version = self._status.version > 0
         self._set_status(version=0, head_version=None, behind_since=None)
         await self._subscriber.discard_versions()
@@ -300,7 +315,8 @@ class StationReplica:
         status = self._status
         is_current = status.error is None and status.head_version is not None
         # A node that has just started has no confirmation yet.
-        is_unconfirmed = self._served is not None and self._served.digest not in self._confirmed_at
+        served = self._subscriber.served
+        is_unconfirmed = served is not None and served.digest not in self._confirmed_at
         wait_seconds = _UNCONFIRMED_POLL_SECONDS if is_unconfirmed else _POLL_SECONDS
         try:
             notice = await self._source.wait_for_head(
@@ -309,7 +325,7 @@ class StationReplica:
         except AuthenticationError:
             await self._check_cluster()  # Another cluster refuses every token.
             await self._discard_versions()
-            await asyncio.to_thread(self._delete_blobs, ())
+            await self._subscriber.delete_all_files()
             raise
         except NotFoundError:
             await self._check_cluster()
@@ -330,7 +346,8 @@ class StationReplica:
         await asyncio.to_thread(self._binding.check_cluster, _IDENTITY_TIMEOUT_SECONDS)
 
     async def _adopt_notice(self, notice: HeadNotice) -> None:
-        cluster_id, record, served = get_cluster_id(notice.cluster), self._record, self._served
+        cluster_id, record = get_cluster_id(notice.cluster), self._record
+        served = self._subscriber.served
         is_replaced = served and served.version == notice.version and served.digest != notice.digest
         if record is None or record.cluster_id != cluster_id or is_replaced:
             await self._discard_versions()
@@ -371,31 +388,37 @@ class StationReplica:
     async def _follow_head(self) -> None:
         self._is_reading_head = True
         try:
-            notice = await self._read_head()
+            notice, self._is_online = await self._read_head(), True
         except Exception:
+            self._is_online = False
             self._set_status(failing_since=None)  # The cluster is no better than the replica.
             raise
         finally:
             self._is_reading_head = False
         try:
-            await asyncio.to_thread(create_directory, self._blobs.directory)  # if it was deleted
+            await asyncio.to_thread(
+                create_directory, self._subscriber.blobs.directory
+            )  # if it was deleted
             await self._adopt_notice(notice)
             self._set_status(head_version=max(notice.version, self._status.head_version or 0))
             if is_newer := notice.version > self._status.version:
                 self._set_status(behind_since=self._status.behind_since or time.monotonic())
                 self._unload_versions()
-                async with self._update_lock:
+                async with self._subscriber.update_lock:
                     await self._update_replica(notice)
         except Exception:
             self._set_status(failing_since=self._status.failing_since or time.monotonic())
             raise
         self._set_status(behind_since=None, error=None, is_blocked=False, failing_since=None)
-        with contextlib.suppress(OSError, UnavailableError):  # The loaded version needs no disk.
-            await self._maintain_files(is_newer)
+        if is_newer or time.monotonic() - self._recorded_at > _RECORD_INTERVAL_SECONDS:
+            self._recorded_at = time.monotonic()
+            with contextlib.suppress(OSError):  # The loaded version needs no write.
+                await asyncio.to_thread(self._write_record)
+            await asyncio.to_thread(self._registry.register_replica)
 
     async def _update_replica(self, notice: HeadNotice) -> None:
-        if self._served is not None and self._served.version > notice.version:
-            manifest = self._served  # A node lags, and the stored version has failed to load.
+        if (served := self._subscriber.served) is not None and served.version > notice.version:
+            manifest = served  # A node lags, and the stored version has failed to load.
         else:
             manifest = await self._subscriber.fetch_manifest(notice.digest)
             if (manifest.part_type, manifest.version) != (self._part_type, notice.version):
@@ -403,67 +426,53 @@ class StationReplica:
                     f"the head version={notice.version} names version={manifest.version} of "
                     f"part_type={manifest.part_type!r}"
                 )
-        digests = list_replica_blobs(manifest)
-        served_digests = list_replica_blobs(self._served) if self._served else []
-        await asyncio.to_thread(self._delete_blobs, {*digests, *served_digests})
-        try:
-            if missing := await self._sharing.link_blobs(digests):
-                await asyncio.to_thread(self._check_resources, manifest, missing)
-            if not self._status.is_blocked:  # Otherwise the error is likely to recur.
-                self._set_status(error=None)
-            await self._load_shards(manifest)
-        except OSError:
-            await asyncio.to_thread(self._delete_blobs, served_digests)
-            raise
-        await self._switch_version(manifest)
+        if not self._status.is_blocked:  # Otherwise the error is likely to recur.
+            self._set_status(error=None)
+        await self._switch_version(await _load_with_kernels(self._subscriber.load_head(manifest)))
 
-    def _check_resources(self, manifest: Manifest, missing_digests: list[str]) -> None:
-        if self._subscriber.current is None:
-            check_memory(manifest, self._memory_factor, read_available_memory_bytes())
-        directory = self._blobs.directory
-        partial_bytes = sum(path.stat().st_size for path in directory.glob("*.*"))
-        download_bytes = estimate_download_bytes(manifest, missing_digests) - partial_bytes
-        usage = shutil.disk_usage(directory)
-        check_disk_space(download_bytes, usage.free, usage.total)
-
-    def _delete_blobs(self, kept_digests: Collection[str]) -> None:
-        """Also delete the partial downloads of other blobs."""
-        for path in self._blobs.directory.iterdir():
-            if path.name.partition(".")[0] not in kept_digests:
-                with contextlib.suppress(OSError):  # Windows keeps a file that a peer has open.
-                    path.unlink()
-
-    async def _maintain_files(self, has_switched: bool) -> None:
-        """Keep the disk ready for a restart during an outage."""
-        if self._served is None:
-            return
-        digests, now = list_replica_blobs(self._served), time.monotonic()
-        if has_switched:
-            await asyncio.to_thread(self._delete_blobs, digests)
-            await asyncio.to_thread(self._registry.register_replica)
-            trigger_failpoint("replica-after-cleanup")
-        if is_damaged := await self._subscriber.read_served_digest() != self._served.digest:
-            await self._subscriber.save_served_version(self._served.digest)
-        if has_switched or is_damaged or now - self._recorded_at > _RECORD_INTERVAL_SECONDS:
-            self._recorded_at = now
-            await asyncio.to_thread(self._write_record)
-        if now - self._scrubbed_at > _SCRUB_INTERVAL_SECONDS:
-            self._scrubbed_at = now
-            await run_at_low_priority(lambda: list(map(self._blobs.verify, digests)))
-        await self._sharing.fetch_blobs(digests)
-
-    def _unload_versions(self, *, lacks_memory: bool = False) -> None:
-        self._subscriber.unload_versions(
-            _UNUSED_SECONDS, _MAX_SUPERSEDED_COUNT, lacks_memory=lacks_memory
-        )
-
-    async def _unload_periodically(self) -> None:
-        known_digests: list[str] = []
+    async def _repeat_step(self, step: Callable[[], Awaitable[None]], seconds: float) -> None:
+        """No version waits for a step, but one that keeps failing is reported."""
         while True:
-            await asyncio.sleep(1.0)
-            if not self._update_lock.locked():  # The version that it prepares counts as unused.
-                self._unload_versions()
-                digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
-                if digests != known_digests:
-                    known_digests = digests
-                    await run_at_low_priority(release_free_memory)
+            await asyncio.sleep(seconds)
+            errors = self._status.background_errors
+            try:
+                await step()
+            except Exception as error:
+                first_failed_at, message = errors.get(step.__name__, (time.monotonic(), ""))
+                if message != (message := f"{type(error).__name__}: {error}"):
+                    is_expected = isinstance(error, RefbankError | OSError)
+                    logger.warning(
+                        "%s failed: %s", step.__name__, message, exc_info=not is_expected
+                    )
+                entry = {step.__name__: (first_failed_at, message)}
+                self._set_status(background_errors={**self._status.background_errors, **entry})
+            else:
+                if step.__name__ in errors:
+                    errors = dict(self._status.background_errors)
+                    del errors[step.__name__]
+                    self._set_status(background_errors=errors)
+                continue
+            await asyncio.sleep(min(time.monotonic() - first_failed_at, _BLOCKED_RETRY_SECONDS))
+
+    async def _repair_row_files(self) -> None:
+        if self._is_online:  # In an outage, a damaged file still has its other rows.
+            await self._subscriber.repair_row_files()
+
+    async def _restore_files(self) -> None:
+        if self._is_online and self._subscriber.current is not None:
+            if verifies := time.monotonic() - self._scrubbed_at > _SCRUB_INTERVAL_SECONDS:
+                self._scrubbed_at = time.monotonic()
+            await self._subscriber.restore_files(verifies=verifies)
+            if not await asyncio.to_thread(self._record_path.exists):
+                await asyncio.to_thread(self._write_record)
+
+    def _unload_versions(self) -> None:
+        self._subscriber.unload_versions(_UNUSED_SECONDS, _MAX_SUPERSEDED_COUNT)
+
+    async def _release_versions(self) -> None:
+        async with self._subscriber.update_lock:  # The version that it prepares counts as unused.
+            count = len(self._subscriber.list_versions())
+            self._unload_versions()
+        if len(self._subscriber.list_versions()) < count:
+            await run_at_low_priority(release_free_memory)
+        await self._subscriber.collect_blobs()

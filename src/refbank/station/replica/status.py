@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import Literal
+
+from refbank.search import Residency
 
 ScoringMode = Literal["auto", "local", "cluster"]
 ScoringPath = Literal["local", "cluster"]
@@ -24,6 +27,9 @@ class ReplicaStatus:
     is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
     failing_since: float | None = None  # nodes announce a version that cannot be loaded
     required_version: int = 0  # no part passes on a lower one, which lacks an overdue retraction
+    residency: Residency | None = None
+    # The first failure's time and the last message of each background step that keeps failing.
+    background_errors: Mapping[str, tuple[float, str]] = field(default_factory=dict)
 
     def has_failed(self, now: float) -> bool:
         """Return whether updates fail persistently, although nodes answer."""
@@ -38,6 +44,9 @@ class ReplicaStatus:
         seconds = 0.0 if self.behind_since is None else now - self.behind_since
         if self.version < (self.head_version or 0) and seconds > MAX_LOADING_SECONDS:
             return f"{prefix}: the update has run for {seconds:.0f} s"
+        for failed_at, message in self.background_errors.values():
+            if now - failed_at > MAX_LOADING_SECONDS:
+                return f"it cannot maintain its files: {message}"
         return None
 
     def describe_lag(self, floor_version: int) -> str:
@@ -68,6 +77,8 @@ def select_paths(
         reason = f"the replica lacks the retraction of version={status.required_version}"
         return PathChoice(("local",) if mode == "local" else ("cluster", "local"), reason)
     if status.failing_since is None:
+        if mode == "auto" and status.residency not in (None, "rows"):  # The disk may fail.
+            return PathChoice(("local", "cluster"), "the replica is loaded")
         return PathChoice(("local",), "the replica is loaded")
     reason = f"the replica cannot load version={status.head_version}: {status.describe_lag(0)}"
     if mode == "auto" and status.has_failed(now):

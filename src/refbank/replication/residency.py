@@ -1,0 +1,51 @@
+"""Decides which banks keep their rows in memory. No I/O. See journal/replica-rows-on-disk.md."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from refbank.search import Residency
+
+RANKS: dict[Residency, int] = {"codes": 0, "quantized": 1, "rows": 2}
+# Upper estimates of an index's size, in bytes for each value of its rows.
+BYTES_PER_VALUE: dict[Residency, float] = {"codes": 1.3, "quantized": 2.3, "rows": 5.2}
+
+# Both margins keep a bank from changing its residency back and forth.
+_PROMOTION_MARGIN = 1.1
+_INCUMBENT_ADVANTAGE = 1.5
+# Left to the other programs of the machine, and to an update's temporary arrays.
+_RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.15, 2 * 2**30
+
+
+@dataclass(frozen=True)
+class BankMemory:
+    byte_counts: Mapping[Residency, float]  # what it would take with each residency
+    residency: Residency  # the current one
+    demand: float = 0.0  # recent searches
+
+
+def compute_usable_bytes(held_bytes: float, available_bytes: int, total_bytes: int) -> float:
+    """Return how much memory the indexes may take, given that they take `held_bytes` now."""
+    return held_bytes + available_bytes - min(_RESERVE_SHARE * total_bytes, _MAX_RESERVE_BYTES)
+
+
+def plan_residencies(banks: Sequence[BankMemory], limit_bytes: float) -> list[Residency]:
+    """Every bank keeps its codes, whatever the limit. The rest goes to the busiest for its size."""
+
+    def compute_priority(index: int) -> float:
+        bank = banks[index]
+        advantage = _INCUMBENT_ADVANTAGE if bank.residency == "rows" else 1.0
+        return advantage * (bank.demand + 1) / (bank.byte_counts["rows"] + 1)
+
+    plan: list[Residency] = ["codes"] * len(banks)
+    free_bytes = limit_bytes - sum(bank.byte_counts["codes"] for bank in banks)
+    residency: Residency
+    for residency in "rows", "quantized":
+        for index in sorted(range(len(banks)), key=compute_priority, reverse=True):
+            bank = banks[index]
+            extra_bytes = bank.byte_counts[residency] - bank.byte_counts["codes"]
+            margin = _PROMOTION_MARGIN if RANKS[bank.residency] < RANKS[residency] else 1.0
+            if plan[index] == "codes" and margin * extra_bytes <= free_bytes:
+                plan[index], free_bytes = residency, free_bytes - extra_bytes
+    return plan

@@ -237,7 +237,6 @@ class Subscriber:
                 or digest not in loaded.list_row_files()
             }
             await run_at_low_priority(functools.partial(self._delete_if_damaged, digest))
-            trigger_failpoint("replica-before-repair")
             if any(digest in loaded.list_row_files() for loaded in self._versions.values()):
                 await self._source.fetch_blobs([digest])
             self.files.damaged_digests.discard(digest)

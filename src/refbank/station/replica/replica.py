@@ -53,6 +53,7 @@ T = TypeVar("T")
 
 _POLL_SECONDS = 10.0
 _STEP_SECONDS = 1.0
+_RESIDENCY_STEP_COUNT = 3  # Reading the available memory takes about 1 ms.
 _UNCONFIRMED_POLL_SECONDS = 2.0
 _MAX_RETRY_SECONDS = 3.0
 _BLOCKED_RETRY_SECONDS = 15.0
@@ -117,6 +118,7 @@ class StationReplica:
         self._record = read_state_file(self._record_path, _Record)
         self.has_stored_version = self.is_loading_from_disk = self._record is not None
         self._is_reading_head = self._is_online = False
+        self._loaded_digests: list[str] = []
         self._recorded_at = self._scrubbed_at = time.monotonic()
         offset_seconds = read_uptime_seconds() - time.time()
         stored_times = self._record.confirmed_at if self._record else {}
@@ -231,7 +233,6 @@ class StationReplica:
             self._release_versions,
             self._repair_row_files,
             subscriber.replace_own_layouts,
-            subscriber.adjust_residency,
             subscriber.store_codes,
         ]
         await gather_or_cancel(
@@ -239,6 +240,9 @@ class StationReplica:
                 self._follow_heads(),
                 self._watch_retractions(),
                 self._repeat_step(self._restore_files, _POLL_SECONDS),
+                self._repeat_step(
+                    subscriber.adjust_residency, _RESIDENCY_STEP_COUNT * _STEP_SECONDS
+                ),
                 *(self._repeat_step(step, _STEP_SECONDS) for step in steps),
             ]
         )
@@ -471,8 +475,9 @@ class StationReplica:
 
     async def _release_versions(self) -> None:
         async with self._subscriber.update_lock:  # The version that it prepares counts as unused.
-            count = len(self._subscriber.list_versions())
             self._unload_versions()
-        if len(self._subscriber.list_versions()) < count:
+        digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
+        if digests != self._loaded_digests:
+            self._loaded_digests = digests
             await run_at_low_priority(release_free_memory)
         await self._subscriber.collect_blobs()

@@ -81,6 +81,7 @@ class StationSubscriber(Subscriber):
         self._base_source = SharingSource(source, blobs, registry, lock_name="base download")
         self._codes, self._thread_count = StoredCodes(directory / "codes"), thread_count
         self._max_memory_bytes = max_memory_bytes or math.inf
+        self._total_memory_bytes = read_total_memory_bytes()
         self.update_lock = asyncio.Lock()
         self.served: Manifest | None = None  # the version on the disk, loaded or not
         self._origin: Manifest | None = None
@@ -230,6 +231,7 @@ class StationSubscriber(Subscriber):
             self._is_fetching_bases, self._pending_bytes = False, 0.0
         del spares
         await run_at_low_priority(release_free_memory)
+        await self.adjust_residency()
 
     async def _swap_layouts(self, spares: Collection[OpenShard]) -> None:
         """Later versions may have arrived, and another compaction then starts all over."""
@@ -250,7 +252,7 @@ class StationSubscriber(Subscriber):
         byte_counts = {r: sum(shard.byte_counts[r] for shard in shards) for r in RANKS}
         highest = max((shard.index.residency for shard in shards), key=RANKS.__getitem__)
         usable_bytes = compute_usable_bytes(
-            held_bytes, read_available_memory_bytes(), read_total_memory_bytes()
+            held_bytes, read_available_memory_bytes(), self._total_memory_bytes
         )
         limit_bytes = min(usable_bytes, self._max_memory_bytes) - self._pending_bytes
         return plan_residencies([BankMemory(byte_counts, highest)], limit_bytes)[0]

@@ -17,6 +17,7 @@ from refbank.testing.faults import (
     replica_faults,
     retraction_faults,
     review_faults,
+    row_file_faults,
     snapshot_faults,
     station_faults,
 )
@@ -113,11 +114,16 @@ _LINE_FAULTS: list[Fault] = [
     replica_faults.kill_line_plant_nodes,
     replica_faults.serve_wrong_bytes_to_line,
     replica_faults.restore_cluster_under_line,
+    row_file_faults.kill_line_at_each_collection_step,
+    row_file_faults.corrupt_rows_on_disk,
+    row_file_faults.block_row_reads,
 ]
 _LINE_DISK_FAULTS: list[Fault] = [
     replica_faults.cut_line_power_at_each_update_step,
     replica_faults.fill_line_disk,
     replica_faults.block_line_disk,
+    row_file_faults.cut_line_power_at_each_collection_step,
+    row_file_faults.fill_disk_during_compaction,
 ]
 
 

@@ -16,6 +16,7 @@ import numpy as np
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.station import Station
+from refbank.station.replica import stored_codes
 from refbank.station.replica.status import ScoringMode
 from refbank.testing.faults.part_types import COLOCATED
 from refbank.testing.history import HistoryWriter, events
@@ -38,6 +39,7 @@ class LineConfig(msgspec.Struct, frozen=True, kw_only=True):
     station_id: str
     scoring: ScoringMode
     trust_stored_version: bool
+    has_rows_on_disk: bool
     state_directory: str
     history_directory: str
     last_verdict_path: str
@@ -105,6 +107,8 @@ def run_line(config: LineConfig) -> None:
     client = Client(
         config.endpoints, config.token, ca_certificate=config.ca_certificate, site=config.site
     )
+    if config.has_rows_on_disk:  # It then also restarts as a large bank does.
+        stored_codes.MIN_SHARD_BYTES = 0
     station = Station(
         client,
         COLOCATED.name,
@@ -112,6 +116,7 @@ def run_line(config: LineConfig) -> None:
         state_directory=config.state_directory,
         scoring=config.scoring,
         thread_count=2,
+        replica_memory_bytes=1 if config.has_rows_on_disk else None,
         trust_stored_version=config.trust_stored_version,
         max_threshold_increase=MAX_THRESHOLD_INCREASE,
     )

@@ -61,6 +61,7 @@ class LineStation:
             site=line.site,
             station_id=self.station_id,
             scoring=self.scoring,
+            has_rows_on_disk=line.has_rows_on_disk,
             trust_stored_version=trust_stored_version,
             state_directory=str(self.state_directory),
             history_directory=str(testbed.history_directory),
@@ -149,7 +150,8 @@ class LineStation:
 class LinePc:
     """Its disk outlives each fault, so the stations return to versions that they have missed."""
 
-    def __init__(self, testbed: FaultTestbed, site: str | None) -> None:
+    def __init__(self, testbed: FaultTestbed, site: str | None, has_rows_on_disk: bool) -> None:
+        self.has_rows_on_disk = has_rows_on_disk
         self.testbed, self.site, self.directory = testbed, site, testbed.directory / HOST_NAME
         self.disk_directory = self.directory / "disk"
         self.patches_path = self.directory / "patches.npy"
@@ -224,9 +226,11 @@ class LinePc:
 
 
 @contextlib.contextmanager
-def run_line_pc(testbed: FaultTestbed, site: str | None = None) -> Iterator[LinePc]:
+def run_line_pc(
+    testbed: FaultTestbed, site: str | None = None, *, has_rows_on_disk: bool = False
+) -> Iterator[LinePc]:
     """Yield stations that follow the head, and require the same of them afterwards."""
-    line = LinePc(testbed, site)
+    line = LinePc(testbed, site, has_rows_on_disk)
     try:
         line.start_stations()
         line.expect_catching_up()

@@ -65,18 +65,22 @@ def _cut_power(line: LinePc) -> None:
     line.testbed.network.reset_host(HOST_NAME)
 
 
+def crash_station(action: Literal["kill", "power"], line: LinePc, station: LineStation) -> None:
+    if action == "power":
+        _cut_power(line)
+        line.expect_offline_restart(line.replica_stations)
+        line.start_stations([s for s in line.stations if s.scoring == "cluster"])
+    else:
+        line.expect_offline_restart([station])
+    line.expect_catching_up()
+
+
 def interrupt_updates(action: Literal["kill", "power"], testbed: FaultTestbed) -> None:
     """A crash or a power loss at each step of an update, and then a restart without a network."""
     with run_line_pc(testbed) as line:
         for name in UPDATE_FAILPOINTS:
             _stop_at_failpoint(line, station := testbed.rng.choice(line.replica_stations), name)
-            if action == "power":
-                _cut_power(line)
-                line.expect_offline_restart(line.replica_stations)
-                line.start_stations([s for s in line.stations if s.scoring == "cluster"])
-            else:
-                line.expect_offline_restart([station])
-            line.expect_catching_up()
+            crash_station(action, line, station)
 
 
 def kill_line_at_each_update_step(testbed: FaultTestbed) -> None:
@@ -110,12 +114,13 @@ def _list_bases(testbed: FaultTestbed) -> list[str]:
     return [shard.base for shard in head.shards]
 
 
-def _publish_until_compacted(testbed: FaultTestbed) -> None:
+def publish_until_compacted(testbed: FaultTestbed, *, all_shards: bool = False) -> None:
     bases = _list_bases(testbed)
 
     def list_problems() -> list[str]:
         audit.publish_probe(testbed.client, COLOCATED)
-        return ["no version was compacted"] if _list_bases(testbed) == bases else []
+        are_new = [base not in bases for base in _list_bases(testbed)]
+        return [] if (all if all_shards else any)(are_new) else ["no version was compacted"]
 
     audit.wait_until_resolved("history", list_problems)
 
@@ -126,7 +131,7 @@ def compact_under_line(testbed: FaultTestbed) -> None:
         target, other = testbed.rng.sample(line.replica_stations, 2)
         with target.allow_lost_verdicts():
             _stop_at_failpoint(line, target, testbed.rng.choice(UPDATE_FAILPOINTS))
-            _publish_until_compacted(testbed)
+            publish_until_compacted(testbed)
             line.expect_catching_up([other])
             target.send_signal(signal.SIGCONT)
             target.expect_judgment()
@@ -187,7 +192,7 @@ def switch_scoring_modes(testbed: FaultTestbed) -> None:
             line.expect_catching_up()
 
 
-def _damage_files(testbed: FaultTestbed, paths: Sequence[Path]) -> None:
+def damage_files(testbed: FaultTestbed, paths: Sequence[Path]) -> None:
     """Invert a byte, truncate or delete. A hard link shares the first two with its peers."""
     for path in paths:
         action = testbed.rng.choice(["invert", "invert", "truncate", "delete"])
@@ -202,7 +207,7 @@ def _damage_files(testbed: FaultTestbed, paths: Sequence[Path]) -> None:
                 path.unlink()
 
 
-def _list_replica_files(line: LinePc) -> list[Path]:
+def list_replica_files(line: LinePc) -> list[Path]:
     return sorted(
         [*line.disk_directory.glob("*/replica/**/*"), *line.disk_directory.glob("sharing/*")]
     )
@@ -211,9 +216,9 @@ def _list_replica_files(line: LinePc) -> list[Path]:
 def corrupt_running_replicas(testbed: FaultTestbed) -> None:
     """Every file of the loaded versions is damaged. The restart then reads what is left."""
     with run_line_pc(testbed) as line:
-        _damage_files(testbed, _list_replica_files(line))
+        damage_files(testbed, list_replica_files(line))
         line.expect_catching_up()
-        _damage_files(testbed, _list_replica_files(line))
+        damage_files(testbed, list_replica_files(line))
         line.kill_stations()
         line.start_stations()
 
@@ -222,11 +227,11 @@ def corrupt_stopped_replicas(testbed: FaultTestbed) -> None:
     """Also the floors and the other small state files. The restart has no network at first."""
     with run_line_pc(testbed) as line:
         line.kill_stations()
-        paths = _list_replica_files(line)
-        _damage_files(testbed, testbed.rng.sample(paths, testbed.rng.randint(1, len(paths))))
+        paths = list_replica_files(line)
+        damage_files(testbed, testbed.rng.sample(paths, testbed.rng.randint(1, len(paths))))
         for station in line.stations:
             name = testbed.rng.choice(["floor", "cluster", "calibration"])
-            _damage_files(testbed, [station.state_directory / name])
+            damage_files(testbed, [station.state_directory / name])
         with line.cut_off():
             line.start_stations(trust_stored_version=True)
             for station in line.stations:

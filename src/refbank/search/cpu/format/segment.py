@@ -81,12 +81,15 @@ class Segment:
         thread_count: int,
         cancellation: Cancellation,
     ) -> None:
-        """Call `function(positions, vectors)` for blocks of the live rows, in row id order."""
+        """Call `function(positions, vectors)` for blocks of the live rows.
+
+        A block's positions are adjacent, as its rows are in a stored base.
+        """
         dimension = self.vectors.shape[1]
         size = count_read_rows(dimension)
 
         def process_block(start: int) -> None:
-            positions = self.id_order[start : start + size].astype(np.int64)
+            positions = start + np.argsort(self.row_ids[start : start + size])
             leaves, bits = self._locate_bits(positions)
             positions = positions[self.live_masks[leaves] & bits != 0]
             if len(positions) and self.source is None:

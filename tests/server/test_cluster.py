@@ -175,9 +175,9 @@ def test_minority_serves_after_a_restart_and_a_majority_publishes(tmp_path, meta
 
 
 def test_shard_without_a_replica_refuses_the_query(tmp_path):
-    # Each scoring node has memory for one of two shards, and the storage node for none.
+    # Each scoring node has memory for the codes of one of two shards; the storage node has none.
     def get_overrides(index):
-        return {"shard_memory_bytes": 1 if index == 0 else 18_000}
+        return {"shard_memory_bytes": 1 if index == 0 else 5_200}
 
     with LocalCluster(tmp_path, 1, scoring_node_count=2, config_overrides=get_overrides) as cluster:
         client = cluster.create_client()

@@ -1,6 +1,7 @@
 """A station's rows in memory or on disk, and versions that arrive before their new bases."""
 
 import asyncio
+import errno
 import gc
 import socket
 import threading
@@ -13,11 +14,13 @@ import pytest
 from refbank import Client
 from refbank.protocol.manifests import list_replica_blobs
 from refbank.replication import row_files, shard_loading
+from refbank.station.inspection import floor as floor_module
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import stored_codes
 from refbank.station.replica import subscriber as subscriber_module
 from refbank.station.replica.source import ClientSource
 from refbank.storage.file_reads import read_ranges
+from refbank.system.files import write_checked_file
 
 
 @pytest.fixture
@@ -169,3 +172,24 @@ def test_closed_station_frees_its_rows_without_a_collection(bank_line):
         bank_line.wait_until(lambda: rows() is None)
     finally:
         gc.enable()
+
+
+def test_disk_that_fills_before_the_floor_is_stored_leaves_a_version_for_a_restart(
+    bank_line, offline_client, monkeypatch
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    line, part = bank_line, bank_line.sample_patches(20)
+    with line.open_station() as station:
+        expect_exact_head(line, station)
+        monkeypatch.setattr(floor_module, "write_state_file", fail_write)
+        line.publish_vectors(line.sample_patches(10))
+        line.wait_until(lambda: "No space" in station.get_state().scoring_reason)
+    # As after a crash between the two writes.
+    write_checked_file(
+        line.directory / "s1/replica/staged-version", line.get_head().digest.encode()
+    )
+    with line.open_station(client=offline_client, trust_stored_version=True) as station:
+        station.wait_until_ready()
+        assert station.inspect_part(part).version == 1

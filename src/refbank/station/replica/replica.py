@@ -221,11 +221,14 @@ class StationReplica:
 
     async def _follow_forever(self) -> None:
         await asyncio.to_thread(self._registry.register_replica)
-        try:
-            await self._load_stored_version()
-        except Exception as error:  # The head replaces it.
-            logger.warning("the stored replica is not usable: %s", error)
-            self._set_status(error=error.with_traceback(None))
+        for is_staged in True, False:
+            try:
+                if self._subscriber.current is None:
+                    await self._load_stored_version(is_staged=is_staged)
+            except Exception as error:  # The head replaces it.
+                logger.warning("the stored replica is not usable: %s", error)
+                if not is_staged:
+                    self._set_status(error=error.with_traceback(None))
         self.is_loading_from_disk = False
         await asyncio.shield(self._listener)
         subscriber = self._subscriber
@@ -281,13 +284,14 @@ class StationReplica:
         max_seconds = _BLOCKED_RETRY_SECONDS if is_blocked else _MAX_RETRY_SECONDS
         return min(max(2 * previous_seconds, 0.1), max_seconds)
 
-    async def _load_stored_version(self) -> None:
+    async def _load_stored_version(self, *, is_staged: bool) -> None:
         if self._record is None:
             return
-        loaded = await _load_with_kernels(self._subscriber.load_stored_version())
-        await asyncio.shield(self._listener)
-        if loaded and self._record.cluster_id == get_cluster_id(self._binding.identity):
-            await self._switch_version(loaded)
+        loaded = await _load_with_kernels(self._subscriber.load_stored_version(is_staged=is_staged))
+        if loaded is not None:
+            await asyncio.shield(self._listener)
+            if self._record.cluster_id == get_cluster_id(self._binding.identity):
+                await self._switch_version(loaded)
 
     async def _switch_version(self, loaded: LoadedVersion) -> None:
         """After a crash at any step, the stored version is complete and at least the floor."""
@@ -296,9 +300,14 @@ class StationReplica:
         manifest = loaded.manifest
         scorer = LocalScorer(subscriber, self._record.part_type, self._thread_count)
         trigger_failpoint("replica-before-save")
-        await subscriber.save_version(loaded)
+        await subscriber.stage_version(loaded)
         trigger_failpoint("replica-after-save")
-        await asyncio.to_thread(listener.prepare_version, scorer, manifest)
+        try:
+            await asyncio.to_thread(listener.prepare_version, scorer, manifest)
+        except Exception:
+            await subscriber.delete_staged_version()
+            raise
+        await subscriber.save_version(loaded)
         trigger_failpoint("replica-before-switch")
         subscriber.switch_version(loaded)
         self._scorer = (scorer, self._record.cluster_id)

@@ -33,7 +33,12 @@ from refbank.search import Residency
 from refbank.station.replica.own_layouts import write_own_layouts
 from refbank.station.replica.stored_codes import StoredCodes
 from refbank.storage.blobs import BlobStore
-from refbank.system.files import create_directory
+from refbank.system.files import (
+    create_directory,
+    read_checked_file,
+    replace_file,
+    write_checked_file,
+)
 from refbank.system.memory import (
     read_available_memory_bytes,
     read_total_memory_bytes,
@@ -85,6 +90,8 @@ class StationSubscriber(Subscriber):
         self.update_lock = asyncio.Lock()
         self.served: Manifest | None = None  # the version on the disk, loaded or not
         self._origin: Manifest | None = None
+        self._staged_path = directory / "staged-version"
+        self._staged_text: str | None = None
         self._served_layouts: Sequence[ShardLayout] = ()
         self._pending_bytes = 0.0  # for the codes of new bases
         self._is_fetching_bases = False
@@ -96,8 +103,12 @@ class StationSubscriber(Subscriber):
         """Beside a serving version, one thread leaves the other cores to live parts."""
         return 1 if self.current else self._thread_count
 
-    async def load_stored_version(self) -> LoadedVersion | None:
-        if (text := await self.read_served_digest()) is None:
+    async def load_stored_version(self, *, is_staged: bool) -> LoadedVersion | None:
+        text = await self.read_served_digest()
+        if is_staged:
+            content = await asyncio.to_thread(read_checked_file, self._staged_path)
+            text = self._staged_text = content.decode() if content else None
+        if text is None:
             return None
         own = msgspec.json.decode(text, type=_OwnLayouts) if text.startswith("{") else None
         self.served = manifest = await self.fetch_manifest(own.digest if own else text)
@@ -188,22 +199,43 @@ class StationSubscriber(Subscriber):
             await self.adjust_residency()
             check_memory(int(self._pending_bytes), read_available_memory_bytes())
 
+    def _encode_version(self, loaded: LoadedVersion) -> str:
+        if not _has_own_layouts(loaded):
+            return loaded.manifest.digest
+        assert self._origin is not None
+        own = _OwnLayouts(loaded.manifest.digest, self._origin.digest, _list_layouts(loaded))
+        return msgspec.json.encode(own).decode()
+
+    async def stage_version(self, loaded: LoadedVersion) -> None:
+        """Offer a complete version to a restart, beside the served one.
+
+        The disk may fill before the floor is stored, and only the served one can then be used.
+        """
+        if (text := self._encode_version(loaded)) not in (self._saved_digest, self._staged_text):
+            await asyncio.to_thread(write_checked_file, self._staged_path, text.encode())
+            self._staged_text = text
+
+    async def delete_staged_version(self) -> None:
+        self._staged_text = None
+        await asyncio.to_thread(self._staged_path.unlink, missing_ok=True)
+
     async def save_version(self, loaded: LoadedVersion) -> None:
-        """Name the version to serve after a restart. Its files are durable."""
-        manifest, layouts = loaded.manifest, _list_layouts(loaded)
-        text, origin = manifest.digest, manifest
-        if _has_own_layouts(loaded):
-            assert self._origin is not None
-            origin = self._origin
-            text = msgspec.json.encode(_OwnLayouts(text, origin.digest, layouts)).decode()
+        """Name the version to serve after a restart. For a staged one, this needs no space."""
+        if (text := self._encode_version(loaded)) == self._staged_text:
+            self._staged_text = None
+            await asyncio.to_thread(replace_file, self._staged_path, self._served_path)
+            self._saved_digest = text
         await self.save_served_version(text)
-        self.served, self._origin, self._served_layouts = manifest, origin, layouts
+        self.served, self._served_layouts = loaded.manifest, _list_layouts(loaded)
+        if not _has_own_layouts(loaded):
+            self._origin = loaded.manifest
 
     async def discard_versions(self) -> None:
         """The blobs stay for now: each is named after its content, so it may be of use again."""
         self.unload_all_versions()
         async with self.update_lock:
             self.served, self._origin, self._served_layouts = None, None, ()
+            await self.delete_staged_version()
             await super().discard_versions()
 
     # Background work

@@ -31,10 +31,15 @@ def sample_patches(count, seed):
     return (np.random.default_rng(seed).standard_normal((count, 6)) @ basis).astype(np.float32)
 
 
-def open_station(client, part_type, directory, scoring):
+def open_station(client, part_type, directory, scoring, **options):
     station_id = directory.name.partition(" ")[0]
     return Station(
-        client, part_type, station_id=station_id, state_directory=directory, scoring=scoring
+        client,
+        part_type,
+        station_id=station_id,
+        state_directory=directory,
+        scoring=scoring,
+        **options,
     )
 
 
@@ -115,7 +120,9 @@ def run_checks(config, client, root):
     with (
         socket.create_server(("127.0.0.1", 0)) as silent_server,
         Client([f"https://127.0.0.1:{silent_server.getsockname()[1]}"], token) as offline_client,
-        open_station(offline_client, part_type, directory, "local") as station,
+        open_station(
+            offline_client, part_type, directory, "local", trust_stored_version=True
+        ) as station,
     ):
         station.wait_until_ready(TIMEOUT_SECONDS)
         verdict = station.inspect_part(part, timeout_seconds=TIMEOUT_SECONDS)

@@ -4,7 +4,7 @@
 
 DIRECTORY keeps the generated histories for later runs: 1 GB and 240,000 files for each year. One
 node loads each as an upgrade from a release without packs would leave it. Its backup is then
-restored into three nodes, of which one loses its disk.
+restored into three nodes, of which one loses its disk. Finally, a station's year is retracted.
 """
 
 import argparse
@@ -89,6 +89,21 @@ def measure_versions(cluster):
     }
 
 
+def measure_retraction(client):
+    """Retract one station's last year."""
+    records = client.find_contributions("p", station_pattern="s3", since=time.time() - 365 * 86400)
+    ids = [record.receipt.contribution_id for record in records]
+    first_version, started_at = client.get_manifest("p").version, time.monotonic()
+    client.retract_contributions("p", ids, reason="benchmark")
+    recording_seconds = round(time.monotonic() - started_at, 1)
+    return {
+        "retraction_count": len(ids),
+        "recording_seconds": recording_seconds,
+        "retraction_version_count": client.wait_until_retracted("p", ids) - first_version,
+        "retraction_seconds": round(time.monotonic() - started_at, 1),
+    }
+
+
 def measure_refill(directory, backup):
     with LocalCluster(directory, 3, "etcd") as cluster:
         restore_seconds, client = run_command(cluster, "restore", backup), cluster.create_client()
@@ -101,12 +116,13 @@ def measure_refill(directory, backup):
         while not all(node.admitted for node in client.get_status().nodes):
             time.sleep(0.5)
         paths = list(get_blob_directory(cluster.get_data_directory(2)).rglob("*"))
-        return {
+        report = {
             "restore_seconds": restore_seconds,
             "refill_seconds": round(time.monotonic() - started_at, 1),
             "file_count": len(paths),
             "megabytes": sum(path.stat().st_size for path in paths) // 10**6,
         }
+        return report | measure_retraction(client)
 
 
 def main():

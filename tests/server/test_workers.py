@@ -8,10 +8,11 @@ from refbank.errors import UnavailableError
 from refbank.server.workers.pool import WorkerPool
 
 WRITER = """
-import pathlib, time
+import os, pathlib, time
 from refbank.system.files import AtomicFile
 file = AtomicFile(pathlib.Path(directory))
-time.sleep(3600)
+time.sleep(seconds)
+os.kill(os.getpid(), 9)
 """
 
 
@@ -19,7 +20,9 @@ time.sleep(3600)
 @pytest.mark.timeout(120)
 def test_a_cancelled_worker_leaves_no_partial_blob(tmp_path):
     async def cancel_writer():
-        call = WorkerPool().run_function("p", "builtins:exec", WRITER, {"directory": tmp_path})
+        call = WorkerPool().run_function(
+            "p", "builtins:exec", WRITER, {"directory": tmp_path, "seconds": 3600}
+        )
         task = asyncio.create_task(call)
         while not any(tmp_path.iterdir()):
             await asyncio.sleep(0.05)
@@ -29,6 +32,19 @@ def test_a_cancelled_worker_leaves_no_partial_blob(tmp_path):
         assert task.cancelled()
 
     uvloop.run(cancel_writer())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
+@pytest.mark.timeout(120)
+def test_a_worker_that_the_system_kills_leaves_no_partial_blob(tmp_path):
+    async def run_writer():
+        variables = {"directory": tmp_path, "seconds": 3}
+        with pytest.raises(UnavailableError, match="memory"):
+            await WorkerPool().run_function("p", "builtins:exec", WRITER, variables)
+        while any(tmp_path.iterdir()):
+            await asyncio.sleep(0.05)
+
+    uvloop.run(run_writer())
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -36,6 +36,7 @@ class _Worker:
     part_type: str = ""  # whose bank it has cached
     idle_since: float = 0.0
     was_killed_by_pool: bool = False
+    partial_paths: Sequence[Path] = ()  # a second ago; the system's kill leaves no way to list them
 
     def _list_partial_files(self) -> list[Path]:
         """Unlike `psutil.Process.open_files`, this does not touch a disk that may have stalled."""
@@ -48,7 +49,8 @@ class _Worker:
 
     def kill(self) -> None:
         """Also delete the blob that it is writing, which would stay until the node restarts."""
-        paths = self._list_partial_files() if self.process.returncode is None else []
+        paths = [*self.partial_paths]
+        paths += self._list_partial_files() if self.process.returncode is None else []
         self.was_killed_by_pool = True
         with contextlib.suppress(ProcessLookupError):
             self.process.kill()
@@ -75,6 +77,7 @@ class _Worker:
             while idle_seconds < _MAX_BLOCKED_SECONDS:
                 await asyncio.sleep(1.0)
                 idle_seconds += 1
+                self.partial_paths = self._list_partial_files() or self.partial_paths
                 if (cpu_seconds := sum(process.cpu_times()[:2])) > active_cpu_seconds + 0.05:
                     idle_seconds, active_cpu_seconds = 0, cpu_seconds
                 if (

@@ -79,7 +79,10 @@ def measure_versions(cluster):
         resident_mib.append(node.memory_info().rss >> 20)
     stopping.set()
     thread.join()
+    started_at = time.monotonic()
+    client.list_contributions("p", limit=10)
     return {
+        "listing_call_seconds": round(time.monotonic() - started_at, 3),
         "scoring_p99_ms": round(np.percentile(latencies, 99), 1),
         "scoring_max_ms": round(max(latencies), 1),
         "upload_median_seconds": round(np.median(upload_seconds), 3),

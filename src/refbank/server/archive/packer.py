@@ -17,6 +17,7 @@ from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.concurrency import log_failure
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import MAX_PACK_BLOB_COUNT
+from refbank.system.memory import release_free_memory
 
 PACKING_INTERVAL_SECONDS = 5.0
 # Tests and fault campaigns lower the size of a pack, so that short histories have packs too.
@@ -29,7 +30,7 @@ logger = logging.getLogger(__name__)
 class Packer:
     def __init__(self, catalog: Catalog, archives: Archives, node_id: str) -> None:
         self._catalog, self._archives, self._node_id = catalog, archives, node_id
-        self._lacks_space = False
+        self._lacks_space, self._pack_counts = False, dict[str, int]()
         self._blob_count = int(os.environ.get(PACK_BLOB_COUNT_VARIABLE, MAX_PACK_BLOB_COUNT))
 
     def list_problems(self) -> Iterator[Problem]:
@@ -40,6 +41,11 @@ class Packer:
     async def pack_archive(self, archive: Archive) -> None:
         blobs = archive.store.blobs
         digests = await asyncio.to_thread(archive.unpacked.list_digests)
+        # Loading, copying or writing a history's packs frees many arrays of a few megabytes.
+        pack_count = len((await asyncio.to_thread(blobs.packs.read_index)).names)
+        if pack_count != self._pack_counts.get(archive.part_type_id, 0):
+            self._pack_counts[archive.part_type_id] = pack_count
+            await asyncio.to_thread(release_free_memory)
         # The repair comes first, so that the new pack has the repaired blobs too.
         if not archive.has_lost_blobs:
             await asyncio.to_thread(rewrite_damaged_packs, blobs)

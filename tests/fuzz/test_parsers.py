@@ -3,12 +3,10 @@
 For a longer run: `pytest tests/fuzz tests/http/test_fuzz.py --hypothesis-profile=thorough`.
 """
 
-import asyncio
 import contextlib
 import functools
 import resource
 import struct
-from unittest import mock
 
 import msgspec
 import numpy as np
@@ -19,7 +17,12 @@ from hypothesis import strategies as st
 
 from refbank.banks.segments import decode_segment, encode_segment
 from refbank.errors import InvalidInputError
-from refbank.protocol.frames import FrameStream
+from refbank.protocol.frames import (
+    CANCELLATION,
+    MAX_FRAME_BODY_BYTES,
+    MAX_FRAME_HEADER_BYTES,
+    FrameParser,
+)
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.protocol.routing import Router
@@ -134,33 +137,45 @@ def test_router(edits):
         assert set(home_shards) <= set(range(router.shard_count)) and (bounds >= 0).all()
 
 
-def deliver_frame(stream, content, is_accepted, draw_size):
-    """Return the frame, and whether it was discarded. One that is already complete is not."""
-    received, is_discarded = stream.read_frame(lambda _: is_accepted), False
+def feed_parser(parser, content, draw_size, is_discarded=False):
+    """Return the frames that `content` completes."""
+    frames = []
     while content:
-        if received.done():
-            assert received.result() is None and not is_accepted
-            stream.discard_frame()
-            received, is_discarded = stream.read_frame(), True
-        buffer = stream.get_buffer(-1)
+        buffer = parser.get_buffer()
         size = min(len(buffer), len(content), draw_size())
         assert size > 0
         buffer[:size], content = content[:size], content[size:]
-        stream.buffer_updated(size)
-    return received.result(), is_discarded
+        if (frame := parser.record_bytes(size)) is not None:
+            frames.append(frame)
+        elif is_discarded and parser.missing_bytes:
+            parser.discard_frame()
+    return frames
 
 
 @FUZZ_SETTINGS
 @given(st.lists(st.tuples(st.binary(), st.binary(), st.booleans()), max_size=4), st.data())
 def test_frames_survive_any_fragmentation_and_refusal(frames, data):
-    async def receive_frames():
-        stream = FrameStream(mock.Mock(asyncio.Transport))
-        for header, body, is_accepted in frames:
-            content = struct.pack("<II", len(header), len(body)) + body + header
-            draw_size = functools.partial(data.draw, st.integers(1, 20))
-            frame, is_discarded = deliver_frame(stream, content, is_accepted, draw_size)
-            assert is_discarded == (not is_accepted and bool(header or body))
-            assert frame == ((b"", b"") if is_discarded else (header, body))
-        stream.transport.abort.assert_not_called()
+    parser, draw_size = FrameParser(), functools.partial(data.draw, st.integers(1, 20))
+    for header, body, is_discarded in frames:
+        content = struct.pack("<IIII", 2**32 - 1, 0, len(header), len(body)) + body + header
+        cancellation, frame = feed_parser(parser, content, draw_size, is_discarded)
+        assert cancellation is CANCELLATION and frame is not CANCELLATION
+        assert frame == ((b"", b"") if is_discarded else (header, body))
 
-    asyncio.run(receive_frames())
+
+@FUZZ_SETTINGS
+@given(st.lists(st.sampled_from([b"\0", bytes(3), b"\xff" * 4]) | st.binary(max_size=4)), st.data())
+def test_any_bytes_give_frames_within_the_limits_or_close_the_connection(pieces, data):
+    parser, content = FrameParser(), b"".join(pieces)
+    with contextlib.suppress(ConnectionAbortedError):
+        frames = feed_parser(parser, content, functools.partial(data.draw, st.integers(1, 20)))
+        assert sum(8 + len(header) + len(body) for header, body in frames) <= len(content)
+    assert parser.missing_bytes <= MAX_FRAME_HEADER_BYTES + MAX_FRAME_BODY_BYTES
+
+
+def test_large_frame_is_charged_one_huge_page_not_its_declared_size():
+    parser = FrameParser()
+    feed_parser(parser, struct.pack("<II", 0, 2**28), lambda: 8)
+    assert parser.count_new_memory(8) == 2**21
+    feed_parser(parser, bytes(100), lambda: 100)
+    assert parser.count_new_memory(100) == 100

@@ -6,8 +6,11 @@ import pytest
 from numba.extending import intrinsic
 from numpy.testing import assert_array_equal
 
+from refbank.errors import InvalidInputError
+from refbank.search import has_valid_values
 from refbank.search.cpu.runtime import simd
 from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
+from refbank.vectors import convert_to_rows
 
 
 @intrinsic
@@ -114,3 +117,15 @@ def test_integer_products_of_extreme_codes(rng, matrix_type, matrix_range, query
         multiply_codes(matrix.astype(matrix_type), queries.astype(query_type), products)
         expected = np.einsum("ijk,qik->qj", matrix, queries) + np.array([[-3], [5], [0]])
         assert_array_equal(products, expected.astype(np.float32))
+
+
+@pytest.mark.parametrize("value", [0, -1e16, 1.0000001e16, -2e16, np.inf, -np.inf, np.nan, -np.nan])
+@pytest.mark.parametrize("index", [0, 500, -1])
+def test_fast_check_of_values_agrees_with_the_conversion(value, index):
+    rows = np.ones((33, 31), np.float32)
+    rows.flat[index] = value
+    if has_valid_values(rows):
+        assert convert_to_rows(rows) is not None
+    else:
+        with pytest.raises(InvalidInputError):
+            convert_to_rows(rows)

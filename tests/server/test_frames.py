@@ -1,20 +1,16 @@
 """The framed score protocol, over a raw socket to a real node."""
 
-import asyncio
 import contextlib
 import json
 import socket
 import struct
-from unittest import mock
 from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.frames import FrameStream
 from refbank.protocol.transport import NodeUnreachableError, Transport
-from refbank.server.api.shard_scores import OpenRequests, _Session
 from refbank.testing import LocalCluster
 
 BANK = np.eye(4, dtype=np.float32)
@@ -127,46 +123,3 @@ def test_each_patch_ignores_its_excluded_row(cluster, monkeypatch, uses_gateway)
     for invalid_ids in ([[0, 1, 2, 3], [1, 0, 3, 2]], [0], [0.5] * 4, [0] * 12):
         with pytest.raises(InvalidInputError, match=r"expected integers of shape \(4,\)"):
             client.score_patches("p", BANK, excluded_vector_ids=invalid_ids)
-
-
-def test_flood_counts_as_one_request_in_the_probes_of_other_credentials():
-    requests = OpenRequests()
-    for credential_id in ["healthy", "finished", *50 * ["faulty"]]:
-        requests.add_request(credential_id)
-    requests.remove_request("finished")
-    assert requests.count_competitors("healthy") == 1
-    assert requests.count_competitors("faulty") == 50
-
-
-async def test_requests_of_one_credential_take_turns_in_the_event_loop():
-    requests, resumed_ids = OpenRequests(), []
-
-    async def resume_request(credential_id):
-        requests.add_request(credential_id)
-        await requests.wait_for_turn(credential_id)
-        resumed_ids.append(credential_id)
-
-    await asyncio.gather(*map(resume_request, [*50 * ["faulty"], "healthy"]))
-    assert resumed_ids.index("healthy") == 1
-    assert requests.is_flooding("faulty") and not requests.is_flooding("healthy")
-
-
-@pytest.mark.parametrize(
-    ("credential_ids", "body_bytes", "expected_pause_count"),
-    [(["fleet"], 64, 0), (["other", "fleet"], 0, 0), (["other", "fleet"], 64, 1)],
-    ids=["only credential", "probe", "part beside another credential"],
-)
-async def test_only_parts_that_compete_with_another_credential_take_turns(
-    credential_ids, body_bytes, expected_pause_count
-):
-    requests, transport = OpenRequests(), mock.Mock()
-    for credential_id in 50 * credential_ids:
-        requests.add_request(credential_id)
-    stream = FrameStream(transport)
-    api, credential = mock.Mock(open_requests=requests), mock.Mock(credential_id="fleet")
-    session = _Session(api, stream, credential, mock.Mock())
-    with contextlib.closing(session._deadline):
-        stream.read_frame(session._record_piece)
-        stream.get_buffer(-1)[:] = struct.pack("<II", 16, body_bytes)
-        stream.buffer_updated(8)
-    assert transport.pause_reading.call_count == expected_pause_count

@@ -3,19 +3,16 @@
 A frame is the sizes of its header and body as two little-endian uint32, the body, and the header.
 The two sides alternate: a request, then its reply. Closing the connection cancels a request.
 
-The upgrade's response names the node's version of the protocol in `FRAME_VERSION_HEADER`. A node
-accepts the frames of all earlier versions, and a caller sends none of a later one.
-
-1. Release 0.2.0, which sends no such header.
-2. A request's header may end with `EXTENSION_SEPARATOR` and an extension. The caller may cancel a
-   request with a bare prefix; the request then still gets its one reply.
+A request's header may end with `EXTENSION_SEPARATOR` and an extension. The caller may cancel a
+request with a bare prefix; the request then still gets its one reply. The upgrade's response names
+the node's version of this protocol in `FRAME_VERSION_HEADER`.
 """
 
 from __future__ import annotations
 
 import asyncio
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -48,28 +45,66 @@ def encode_frame(header: bytes, body: Sequence[bytes | memoryview]) -> list[byte
     return [_PREFIX.pack(len(header), sum(map(len, body))), *body, header]
 
 
+CANCELLATION = Frame(memoryview(b""), memoryview(b""))  # compare by identity
+
+
+class FrameParser:
+    """Assembles frames from pieces of any size. No I/O."""
+
+    def __init__(self) -> None:
+        self.missing_bytes = 0  # of a frame whose prefix is complete
+        self._prefix, self._prefix_bytes = memoryview(bytearray(_PREFIX.size)), 0
+        self._payload: memoryview | None = None  # None while a frame is discarded
+        self._body_bytes = 0
+
+    def get_buffer(self) -> memoryview:
+        """Return where the next bytes go. It never extends beyond the current frame."""
+        if not self.missing_bytes:
+            return self._prefix[self._prefix_bytes :]
+        if self._payload is None:
+            return _DISCARDED[: self.missing_bytes]
+        return self._payload[-self.missing_bytes :]
+
+    def record_bytes(self, count: int) -> Frame | None:
+        """Return the frame that `count` new bytes complete. An oversized one raises OSError."""
+        if self.missing_bytes:
+            self.missing_bytes -= count
+        else:
+            self._prefix_bytes = (self._prefix_bytes + count) % _PREFIX.size
+            if self._prefix_bytes:
+                return None
+            header_bytes, self._body_bytes = sizes = _PREFIX.unpack(self._prefix)
+            if sizes == _CANCELLATION_SIZES:
+                return CANCELLATION
+            if header_bytes > MAX_FRAME_HEADER_BYTES or self._body_bytes > MAX_FRAME_BODY_BYTES:
+                raise ConnectionAbortedError(f"a frame's header and body have {sizes} bytes")
+            self.missing_bytes = header_bytes + self._body_bytes
+            self._payload = np.empty(self.missing_bytes, np.uint8).data
+        if self.missing_bytes:
+            return None
+        payload, self._payload = self._payload or memoryview(b""), None
+        return Frame(payload[self._body_bytes :], payload[: self._body_bytes])
+
+    def count_new_memory(self, count: int) -> int:
+        """Return the memory that the `count` bytes of the last `record_bytes` have taken."""
+        is_new = self._payload is not None and len(self._payload) == self.missing_bytes
+        return estimate_slack_bytes(self.missing_bytes) if is_new else count
+
+    def discard_frame(self) -> None:
+        """Free the incomplete frame. Its remainder is skipped, and it is returned empty."""
+        self._payload = None
+
+
 class FrameStream(asyncio.BufferedProtocol):
-    """Takes over `transport`. Its previous protocol still learns when the connection closes."""
+    """A caller's end. It takes over `transport`, whose previous protocol still learns its end."""
 
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport, self._previous = transport, transport.get_protocol()
-        self.is_cancelled = False  # the last request that was received
-        self.on_cancellation: Callable[[], None] | None = None
-        self._prefix = memoryview(bytearray(_PREFIX.size))
-        self._waiter: asyncio.Future[Frame | None] | None = None
-        self._may_continue: Callable[[int], bool] | None = None
-        self._sizes: tuple[int, int] | None = None  # once the prefix is complete
-        self._payload: memoryview | None = None  # None while a frame is discarded
-        self._received_bytes = 0
-        self._is_interrupted = False
+        self._parser = FrameParser()
+        self._waiter: asyncio.Future[Frame] | None = None
         self._is_writable = asyncio.Event()
         self._is_writable.set()
         transport.set_protocol(self)
-
-    @property
-    def is_receiving_body(self) -> bool:
-        """Whether the incomplete frame has a body. A probe has none."""
-        return self._sizes is not None and self._sizes[1] > 0
 
     def _write_chunks(self, chunks: Sequence[bytes | memoryview]) -> None:
         if self.transport.is_closing():
@@ -87,65 +122,24 @@ class FrameStream(asyncio.BufferedProtocol):
         await self._is_writable.wait()
         self._write_chunks([chunk])
 
-    def read_frame(
-        self, may_continue: Callable[[int], bool] | None = None
-    ) -> asyncio.Future[Frame | None]:
-        """Return the next frame. `may_continue` gets the memory of each piece that has arrived.
-
-        If it returns False for an incomplete frame, reading stops and the result is None. The
-        next call continues with that frame.
-        """
-        self._waiter, self._may_continue = asyncio.get_running_loop().create_future(), may_continue
-        if self._is_interrupted and not self.transport.is_closing():
-            self._is_interrupted = False
-            self.transport.resume_reading()
+    def read_frame(self) -> asyncio.Future[Frame]:
+        self._waiter = asyncio.get_running_loop().create_future()
         return self._waiter
 
-    def discard_frame(self) -> None:
-        """Free the incomplete frame. `read_frame` skips its remainder, and returns it empty."""
-        self._payload = None
-
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._sizes is None:
-            return self._prefix[self._received_bytes :]
-        if self._payload is None:
-            return _DISCARDED[: sum(self._sizes) - self._received_bytes]
-        return self._payload[self._received_bytes :]
+        return self._parser.get_buffer()
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._received_bytes += nbytes
-        if self._sizes is None:
-            if self._received_bytes < _PREFIX.size:
-                return
-            header_bytes, body_bytes = sizes = _PREFIX.unpack(self._prefix)
-            self._received_bytes = 0
-            self.is_cancelled = sizes == _CANCELLATION_SIZES
-            if self.is_cancelled:
-                if self.on_cancellation is not None:  # It can cross the reply.
-                    self.on_cancellation()
-                return
-            if header_bytes > MAX_FRAME_HEADER_BYTES or body_bytes > MAX_FRAME_BODY_BYTES:
-                self.transport.abort()
-                return
-            nbytes += estimate_slack_bytes(header_bytes + body_bytes)
-            self._sizes, self._payload = sizes, np.empty(header_bytes + body_bytes, np.uint8).data
-        if self._waiter is None or self._waiter.done():  # The peer sent out of turn.
+        try:
+            frame = self._parser.record_bytes(nbytes)
+        except OSError:
             self.transport.abort()
             return
-        may_continue = self._may_continue is None or self._may_continue(nbytes)
-        if self._received_bytes == sum(self._sizes):
-            payload, size = self._payload or memoryview(b""), self._sizes[1]
-            self._sizes, self._payload, self._received_bytes = None, None, 0
-            self._finish_read(Frame(payload[size:], payload[:size]))
-        elif not may_continue:
-            self._is_interrupted = True
-            self.transport.pause_reading()
-            self._finish_read(None)
-
-    def _finish_read(self, frame: Frame | None) -> None:
-        assert self._waiter is not None
-        self._waiter.set_result(frame)
-        self._waiter = self._may_continue = None  # An idle stream must not keep the frame alive.
+        if self._waiter is None or self._waiter.done() or frame is CANCELLATION:
+            self.transport.abort()  # The peer sent out of turn.
+        elif frame is not None:
+            self._waiter.set_result(frame)
+            self._waiter = None  # An idle stream must not keep the frame alive.
 
     def pause_writing(self) -> None:
         self._is_writable.clear()
@@ -155,6 +149,7 @@ class FrameStream(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Any) -> None:
         self._previous.connection_lost(exc)
-        self._payload = None
+        self._parser.discard_frame()
+        self._is_writable.set()
         if self._waiter is not None and not self._waiter.done():
             self._waiter.set_exception(ConnectionResetError("the connection was closed"))

@@ -11,9 +11,8 @@ import os
 import resource
 import signal
 import socket
-import ssl
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -24,12 +23,15 @@ from threadpoolctl import threadpool_limits
 
 from refbank.concurrency import log_loop_error
 from refbank.server.api.application import create_application
-from refbank.server.api.connections import AUTHENTICATION_SECONDS, Connection, ConnectionRegistry
+from refbank.server.api.connections import Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig, read_node_config
 from refbank.server.identity.gate import Gate
 from refbank.server.logs import configure_logging
+from refbank.server.network.openssl import create_tls_factory
+from refbank.server.network.streams import Stream
+from refbank.server.network.transport import accept_connections
 from refbank.server.node import Node
 from refbank.server.rejoin.tasks import run_until_first_ends
 from refbank.system.files import lock_directory
@@ -40,9 +42,6 @@ _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
 # Tells the process that replaces an outvoted one not to serve merely because no peer answers.
 _OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
-# libuv accepts one connection for each listener in an iteration of the event loop. With one
-# listener, a busy node leaves new connections waiting for seconds (journal/replica-choice.md).
-_LISTENER_COUNT = 16
 
 
 def _configure_process() -> None:
@@ -53,37 +52,27 @@ def _configure_process() -> None:
     with contextlib.suppress(OSError, ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     reuse_request_buffers()
-    # A scoring thread needs the GIL between kernels; the default would make it wait 5 ms.
-    sys.setswitchinterval(0.0005)
+    # A worker then waits at most this long for the event loop. With much less, workers would
+    # interrupt each other while they hold a lock (journal/node-workers.md).
+    sys.setswitchinterval(0.003)
 
 
 @contextlib.asynccontextmanager
 async def _serve_application(
     config: NodeConfig, listener: socket.socket, application: web.Application
 ) -> AsyncIterator[ConnectionRegistry]:
-    loop, ssl_context = asyncio.get_running_loop(), None
+    create_stream: Callable[[socket.socket], Stream] = Stream
     if urlsplit(config.member.url).scheme == "https":
-        ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        ssl_context.load_cert_chain(config.certificate, config.private_key)
+        create_stream = create_tls_factory(config.certificate, config.private_key)
     connections = ConnectionRegistry()
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=1.0)
     await runner.setup()
     assert runner.server is not None
-    servers = [
-        await loop.create_server(
-            functools.partial(Connection, runner.server, connections),
-            sock=listener.dup(),
-            backlog=4096,
-            ssl=ssl_context,
-            ssl_handshake_timeout=AUTHENTICATION_SECONDS if ssl_context else None,
-        )
-        for _ in range(_LISTENER_COUNT)
-    ]
     try:
-        yield connections
+        create_protocol = functools.partial(Connection, runner.server, connections)
+        with listener.dup() as copy, accept_connections(copy, create_stream, create_protocol):
+            yield connections
     finally:
-        for server in servers:
-            server.close()
         await runner.cleanup()
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import gc
 import logging
 import secrets
 
@@ -41,10 +42,10 @@ from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
-from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
+from refbank.server.scoring.workers import ScoringWorkers
 from refbank.server.station_reports import StationReports
 from refbank.server.workers.pool import WorkerPool
 from refbank.system.cores import count_available_cores
@@ -108,12 +109,12 @@ class Node:
         self.host = ShardHost(
             self.catalog, self.peers, placement, self.archives, merge_thread_count
         )
-        executor = ScoringExecutor(config.scoring_thread_count or core_count)
+        workers = ScoringWorkers(config.scoring_thread_count or core_count)
         self.scoring = ScoringService(
-            self.coordinator, self.transport, placement, self.host, executor
+            self.coordinator, self.transport, placement, self.host, workers
         )
         self.head_feed = HeadFeed(self.coordinator)
-        self.blob_sender = BlobSender(lambda: executor.get_utilization() > 0.001)
+        self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)
         self.station_reports = StationReports(self.coordinator, self.archives)
         self.report_batches = ReportBatches(self.peers, self.station_reports)
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
@@ -181,7 +182,7 @@ class Node:
             can_score=self.is_ready and not self.is_draining,
             can_write=self.disk.can_write,
             can_load=self.disk.can_write and self.host.can_load,
-            core_count=self.scoring.executor.thread_count,
+            core_count=self.scoring.workers.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
             is_starting=not self._has_kernels,
@@ -203,6 +204,7 @@ class Node:
         except KernelCheckError as error:
             logger.critical("the node stops: %s", error)
             raise
+        gc.freeze()  # A collection of the compiler's objects would hold the GIL for 80 ms.
         self._has_kernels = True
         self.peers.own_state_changed.notify()
         logger.info("kernels are compiled")
@@ -215,6 +217,7 @@ class Node:
             run_periodically(
                 peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
             ),
+            run_periodically(self.scoring.workers.check_timeouts, 0.5),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.identity.update_labels, 1.0, changed),
@@ -250,9 +253,11 @@ class Node:
             spare = Spare(self.catalog, peers, self.config.replacement_delay_seconds)
             loops.append(run_periodically(spare.request_replacement, 1.0))
             activities.append(retry_until_available("saving roles", spare.wait_until_assigned))
+        self.scoring.start()
         try:
             await run_until_first_ends(*activities)
         finally:
+            self.scoring.workers.stop()
             await self._workers.stop_idle_workers(0.0)
             await self.backlog.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)

@@ -30,7 +30,7 @@ from refbank.search.cpu.format.separators import Separators
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.query import Search, measure_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.distances import compute_distances
+from refbank.search.cpu.runtime.distances import compute_distances, has_valid_values
 from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
 from refbank.vectors import VectorIds, Vectors
 
@@ -72,6 +72,8 @@ def _find_faults() -> Iterator[str]:
     rng = np.random.default_rng(0)
     axes = np.linalg.qr(rng.standard_normal((DIMENSION, DIMENSION)))[0]
     centers = rng.standard_normal((len(CELL_RANKS), DIMENSION), np.float32)
+    if not has_valid_values(centers) or has_valid_values(centers * np.float32(np.nan)):
+        yield "the check of a patch's values is wrong"
     labels = np.repeat(np.arange(len(CELL_RANKS)), CELL_ROW_COUNTS)
     offsets = rng.standard_normal((len(labels), DIMENSION)) / np.arange(1, DIMENSION + 1) @ axes.T
     rows = (centers[labels] + offsets).astype(np.float32)

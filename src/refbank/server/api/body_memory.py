@@ -8,6 +8,8 @@ limits until it ends. See journal/request-memory.md.
 
 from __future__ import annotations
 
+import asyncio
+import threading
 from collections import Counter
 
 from refbank.errors import OverloadedError
@@ -19,13 +21,20 @@ _MAX_WAITER_COUNT = 64  # of one credential; each also has up to 2 MiB in its co
 
 
 class MemoryBudget:
+    """Only the event loop may wait for bytes. Any thread may take and release them."""
+
     def __init__(self, byte_count: int, wait_seconds: float) -> None:
         self._free_bytes, self._wait_seconds = byte_count, wait_seconds
         self._credential_bytes: Counter[str] = Counter()
         self._part_type_bytes: Counter[str] = Counter()
         self._waiter_counts: Counter[str] = Counter()
         self._exempt: Reservation | None = None
-        self._released = Signal()
+        self._released, self._lock = Signal(), threading.Lock()
+        self._waiters_loop: asyncio.AbstractEventLoop | None = None
+
+    def _notify_waiters(self) -> None:
+        if self._waiter_counts and self._waiters_loop is not None:
+            self._waiters_loop.call_soon_threadsafe(self._released.notify)
 
     def _count_bytes(self, reservation: Reservation, byte_count: int) -> None:
         reservation.counted_bytes += byte_count
@@ -35,8 +44,8 @@ class MemoryBudget:
             self._part_type_bytes[part_type] += byte_count
             if self._part_type_bytes[part_type] == 0:  # The name is the caller's text.
                 del self._part_type_bytes[part_type]
-        if byte_count < 0 and self._waiter_counts:
-            self._released.notify()
+        if byte_count < 0:
+            self._notify_waiters()
 
     def _has_room(self, reservation: Reservation, byte_count: int) -> bool:
         free_bytes, part_type = self._free_bytes - byte_count, reservation.part_type
@@ -46,18 +55,19 @@ class MemoryBudget:
         )
 
     def try_reserve_bytes(self, reservation: Reservation, byte_count: int) -> bool:
-        if reservation is not self._exempt:
-            if self._has_room(reservation, byte_count):
-                self._count_bytes(reservation, byte_count)
-            elif self._exempt is None:
-                self._exempt = reservation
-                self._count_bytes(reservation, -reservation.counted_bytes)
-            else:
-                return False
+        with self._lock:
+            if reservation is not self._exempt:
+                if self._has_room(reservation, byte_count):
+                    self._count_bytes(reservation, byte_count)
+                elif self._exempt is None:
+                    self._exempt = reservation
+                    self._count_bytes(reservation, -reservation.counted_bytes)
+                else:
+                    return False
         return True
 
     async def wait_for_bytes(self, reservation: Reservation, byte_count: int) -> None:
-        credential_id = reservation.credential_id
+        credential_id, self._waiters_loop = reservation.credential_id, asyncio.get_running_loop()
         if self._waiter_counts[credential_id] < _MAX_WAITER_COUNT:
             self._waiter_counts[credential_id] += 1
             try:
@@ -67,24 +77,27 @@ class MemoryBudget:
                 )
             finally:
                 self._waiter_counts -= Counter([credential_id])
-        if not self.try_reserve_bytes(reservation, byte_count):
-            raise OverloadedError(
-                f"this node has no memory for another request of credential_id={credential_id!r}, "
-                f"whose open requests hold {self._credential_bytes[credential_id]} bytes"
-            )
+
+    def create_refusal(self, credential_id: str) -> OverloadedError:
+        return OverloadedError(
+            f"this node has no memory for another request of credential_id={credential_id!r}, "
+            f"whose open requests hold {self._credential_bytes[credential_id]} bytes"
+        )
 
     def transfer_bytes(self, reservation: Reservation, credential_id: str) -> None:
-        byte_count = reservation.counted_bytes
-        self._count_bytes(reservation, -byte_count)
-        reservation.credential_id = credential_id
-        self._count_bytes(reservation, byte_count)
+        with self._lock:
+            byte_count = reservation.counted_bytes
+            self._count_bytes(reservation, -byte_count)
+            reservation.credential_id = credential_id
+            self._count_bytes(reservation, byte_count)
 
     def release_bytes(self, reservation: Reservation) -> None:
-        if reservation is self._exempt:
-            self._exempt = None
-            self._released.notify()
-        elif reservation.counted_bytes:
-            self._count_bytes(reservation, -reservation.counted_bytes)
+        with self._lock:
+            if reservation is self._exempt:
+                self._exempt = None
+                self._notify_waiters()
+            elif reservation.counted_bytes:
+                self._count_bytes(reservation, -reservation.counted_bytes)
 
 
 class Reservation:
@@ -106,6 +119,11 @@ class Reservation:
         """Wait for room, or raise OverloadedError."""
         if not self.try_reserve_bytes(byte_count):
             await self._budget.wait_for_bytes(self, byte_count)
+            self.reserve_bytes_now(byte_count)
+
+    def reserve_bytes_now(self, byte_count: int) -> None:
+        if not self.try_reserve_bytes(byte_count):
+            raise self._budget.create_refusal(self.credential_id)
 
     def transfer_bytes(self, credential_id: str) -> None:
         self._budget.transfer_bytes(self, credential_id)

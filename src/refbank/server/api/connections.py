@@ -12,8 +12,7 @@ from aiohttp import web
 from refbank.errors import OverloadedError
 from refbank.protocol.messages import Credential
 
-# For the TLS handshake, and again for the headers of the first authenticated request.
-AUTHENTICATION_SECONDS = 10.0
+AUTHENTICATION_SECONDS = 15.0  # for the TLS handshake and the first authenticated request's headers
 _MAX_CONNECTION_COUNT = 16_384  # of one credential, and at most half of the file descriptors
 
 

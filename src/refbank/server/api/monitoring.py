@@ -76,7 +76,7 @@ class MonitoringApi:
             certificate_expiry_times=self._certificate_expiry_times,
             can_write=node.disk.can_write,
             disk_free_ratio=disk.free / disk.total,
-            scoring_utilization=node.scoring.executor.get_utilization(),
+            scoring_utilization=node.scoring.workers.get_utilization(),
         )
         body = await asyncio.to_thread(encode_metrics, metrics)
         return web.Response(body=body, headers={"Content-Type": _METRICS_TYPE})

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Self
 
 from refbank.errors import UnavailableError
+from refbank.server.scoring.searches import CallAbandonedError
 
 MIN_BYTES_PER_SECOND = 20_000
 MAX_LAG_SECONDS = 15.0
@@ -20,13 +21,6 @@ class SlowTransferError(UnavailableError):
     """The peer sends or reads below the minimum rate."""
 
 
-class CallAbandonedError(UnavailableError):
-    def __init__(self) -> None:
-        super().__init__(
-            "the search was stopped, because its caller cancelled it or its timeout passed"
-        )
-
-
 def extend_deadline(expires_at: float, byte_count: int, now: float) -> float:
     """Return when the next bytes are due. A fast start earns no time for a later stall."""
     return min(expires_at + byte_count / MIN_BYTES_PER_SECOND, now + MAX_LAG_SECONDS)
@@ -35,7 +29,6 @@ def extend_deadline(expires_at: float, byte_count: int, now: float) -> float:
 class Deadline:
     """Like `asyncio.timeout`, but reusable, and moving it later costs no timer operation.
 
-    A part moves it several times, which made `asyncio.timeout` a tenth of the event loop's work.
     Leaving the context clears the time; `close` frees the timer.
     """
 

@@ -69,17 +69,10 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     return buffer[:size]
 
 
-async def convert_received_rows(
-    array: NDArray[Any],
-    dimension: int,
-    reservation: Reservation,
-    *,
-    name: str,
-    max_row_count: int,
-    extra_bytes_per_row: int = 0,
-    allow_empty: bool = False,
-) -> Vectors:
-    """Like `convert_to_rows`, but first bound and reserve the memory that the rows will take."""
+def count_row_bytes(
+    array: NDArray[Any], name: str, max_row_count: int, extra_bytes_per_row: int
+) -> int:
+    """Return the memory that `array` needs in addition as rows, or refuse it as too large."""
     row_count = array.size // max(array.shape[-1], 1) if array.ndim > 1 else 1
     row_bytes = 4 * array.size
     if row_bytes > MAX_CONTRIBUTION_BYTES:
@@ -93,9 +86,24 @@ async def convert_received_rows(
     flags, byte_count = array.flags, extra_bytes_per_row * row_count
     if not (flags.c_contiguous and flags.aligned and array.dtype == np.float32):
         byte_count += row_bytes + (0 if flags.c_contiguous else array.nbytes)
-    await reservation.reserve_bytes(byte_count)
-    if row_bytes <= _MAX_INLINE_BYTES:
-        return convert_to_rows(array, dimension, name=name, allow_empty=allow_empty)
+    return byte_count
+
+
+async def convert_received_rows(
+    array: NDArray[Any],
+    dimension: int,
+    reservation: Reservation,
+    *,
+    name: str,
+    max_row_count: int,
+    extra_bytes_per_row: int = 0,
+) -> Vectors:
+    """Like `convert_to_rows`, but first bound and reserve the memory that the rows will take."""
+    await reservation.reserve_bytes(
+        count_row_bytes(array, name, max_row_count, extra_bytes_per_row)
+    )
+    if 4 * array.size <= _MAX_INLINE_BYTES:
+        return convert_to_rows(array, dimension, name=name)
     return await asyncio.to_thread(convert_to_rows, array, dimension, name=name)
 
 

@@ -12,7 +12,7 @@ from refbank.protocol.call_options import CallOptions, Extension, select_priorit
 from refbank.protocol.limits import MAX_SCORE_PATCH_COUNT
 from refbank.protocol.messages import Credential
 from refbank.server.api.body_memory import Reservation
-from refbank.server.api.requests import convert_received_rows
+from refbank.server.api.requests import convert_received_rows, count_row_bytes
 from refbank.vectors import Vectors
 
 _BYTES_PER_PATCH = 256  # the search's state, the result and its encoding
@@ -29,9 +29,11 @@ def create_options(extension: Extension, credential: Credential, patch_count: in
     )
 
 
-async def convert_patches(
-    array: NDArray[Any], dimension: int, reservation: Reservation, *, allow_empty: bool = False
-) -> Vectors:
+def count_patch_bytes(array: NDArray[Any]) -> int:
+    return count_row_bytes(array, "patches", MAX_SCORE_PATCH_COUNT, _BYTES_PER_PATCH)
+
+
+async def convert_patches(array: NDArray[Any], dimension: int, reservation: Reservation) -> Vectors:
     return await convert_received_rows(
         array,
         dimension,
@@ -39,5 +41,4 @@ async def convert_patches(
         name="patches",
         max_row_count=MAX_SCORE_PATCH_COUNT,
         extra_bytes_per_row=_BYTES_PER_PATCH,
-        allow_empty=allow_empty,
     )

@@ -3,25 +3,29 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import copy
+import math
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import Future, InvalidStateError
 
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
-from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
+from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.scoring.executor import ScoringExecutor
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
-from refbank.server.scoring.scheduling import Flow
+from refbank.server.scoring.searches import Scores, SearchJob
 from refbank.server.scoring.statistics import ScoringStatistics
+from refbank.server.scoring.workers import ScoringWorkers
 from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
@@ -69,9 +73,8 @@ class _LoadedBankScorer:
         excluded_ids: VectorIds | None,
         options: CallOptions,
     ) -> ScoreResult:
-        shards = range(self._part_type.shard_count)
-        return await self._service.score_shards(
-            self._part_type, shards, query, patches, None, excluded_ids, options
+        return await self._service.score_loaded_bank(
+            self._part_type, query, patches, excluded_ids, options
         )
 
 
@@ -82,13 +85,17 @@ class ScoringService:
         transport: Transport,
         placement: Placement,
         host: ShardHost,
-        executor: ScoringExecutor,
+        workers: ScoringWorkers,
     ) -> None:
         self._coordinator, self._transport, self._host = coordinator, transport, host
-        self.placement, self.executor = placement, executor
+        self.placement, self.workers = placement, workers
         self.statistics = ScoringStatistics()
         self._health = NodeHealth(transport)
         self._fan_outs: dict[str, FanOut] = {}
+
+    def start(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.workers.start()
 
     async def find_route(self, name: str) -> Route:
         catalog = self._coordinator.catalog
@@ -106,7 +113,7 @@ class ScoringService:
         digest = manifest.digest if file_name == "manifest" else manifest.router
         return bytes(await archive.fetcher.read_locally(lambda: archive.store.blobs.read(digest)))
 
-    async def score_shards(
+    def create_job(
         self,
         part_type: PartType,
         shards: Sequence[int],
@@ -115,17 +122,20 @@ class ScoringService:
         upper_bounds: Distances | None,
         excluded_ids: VectorIds | None,
         options: CallOptions,
-    ) -> ScoreResult:
-        """Search all of `shards` of one version on this node, or refuse."""
-        assert options.caller is not None
+        deliver_result: Callable[[SearchJob, ScoreResult | RefbankError], None],
+    ) -> SearchJob:
+        """Return a search of all of `shards` of one version, or refuse. Any thread may call it."""
+        caller = options.caller
+        assert caller is not None
         started_at, name = time.perf_counter(), part_type.name
-        # The name may have been reused since the request's header was checked.
-        check_part_type_id(await self._coordinator.find_part_type(name), query.part_type_id)
         replica = self._host.replicas.get(name)
         selected = replica.select_version(query, shards) if replica else None
-        if selected is None:
+        # The name may have been deleted and reused since the request's header was checked.
+        if (current := self._coordinator.catalog.part_types.get(name)) is not None:
+            check_part_type_id(current, query.part_type_id)
+        if selected is None or current is None:
             if replica is not None:
-                replica.request_named_version(query, shards)
+                self._loop.call_soon_threadsafe(replica.request_named_version, query, shards)
             raise NotLoadedError(
                 f"node {self._coordinator.peers.member.node_id} has not loaded shards "
                 f"{list(shards)} of part_type={name!r} for {query}"
@@ -135,22 +145,63 @@ class ScoringService:
             raise NotFoundError(
                 f"version={manifest.version} of part_type={name!r} is an empty bank"
             )
-        flow = Flow(options.caller.credential_id, options.priority, name)
-        distances, vector_ids, thread_seconds = await self.executor.search_patches(
-            flow,
-            indexes,
-            patches,
-            upper_bounds,
-            query.top_count,
-            excluded_ids,
-            query.sufficient_distance,
+        is_live = options.priority == "live"
+        # A part whose shards span nodes has a share on each, and then a round with bounds.
+        part_count = (
+            len(shards) / part_type.shard_count if is_live and upper_bounds is None else 0.0
         )
-        part_count = len(patches) / PATCHES_PER_PART if upper_bounds is None else 0.0
-        latency_seconds = time.perf_counter() - started_at
-        self.statistics.record_request(
-            name, options.caller, options.priority, part_count, thread_seconds, latency_seconds
+
+        def deliver_outcome(job: SearchJob, outcome: Scores | RefbankError) -> None:
+            if isinstance(outcome, RefbankError):
+                deliver_result(job, outcome)
+                return
+            latency_seconds = time.perf_counter() - started_at if is_live else None
+            self.statistics.record_request(
+                name, caller, part_count, job.used_seconds, latency_seconds
+            )
+            deliver_result(job, ScoreResult(manifest.version, manifest.digest, *outcome))
+
+        return SearchJob(
+            account_key=(caller.credential_id, options.priority),
+            workload=(name, len(shards)),
+            indexes=indexes,
+            patches=patches,
+            upper_bounds=upper_bounds,
+            excluded_ids=excluded_ids,
+            top_count=query.top_count,
+            sufficient_distance=query.sufficient_distance,
+            deadline=math.inf if options.deadline is None else options.deadline,
+            deliver_outcome=deliver_outcome,
         )
-        return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
+
+    async def score_loaded_bank(
+        self,
+        part_type: PartType,
+        query: ScoreQuery,
+        patches: Vectors,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        """Search every shard of one version on this node. Cancelling the call stops the search."""
+        future: Future[ScoreResult | RefbankError] = Future()
+
+        def deliver_result(_: SearchJob, outcome: ScoreResult | RefbankError) -> None:
+            with contextlib.suppress(InvalidStateError):  # The call has been cancelled.
+                future.set_result(outcome)
+
+        shards = range(part_type.shard_count)
+        job = self.create_job(
+            part_type, shards, query, patches, None, excluded_ids, options, deliver_result
+        )
+        self.workers.submit_job(job)
+        try:
+            outcome = await asyncio.wrap_future(future)
+        except asyncio.CancelledError:
+            self.workers.cancel_job(job)
+            raise
+        if isinstance(outcome, RefbankError):
+            raise copy.copy(outcome)  # Raising `outcome` would tie it and the patches in a cycle.
+        return outcome
 
     async def _select_scorer(
         self, part_type: PartType, query: ScoreQuery
@@ -198,6 +249,4 @@ class ScoringService:
         await asyncio.wait(
             [replica.request_old_version(manifest)], timeout=_OLD_VERSION_WAIT_SECONDS
         )
-        return await self.score_shards(
-            part_type, range(part_type.shard_count), query, patches, None, excluded_ids, options
-        )
+        return await self.score_loaded_bank(part_type, query, patches, excluded_ids, options)

@@ -2,88 +2,79 @@
 
 from __future__ import annotations
 
-import statistics
 import time
 from collections import defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from refbank.protocol.call_options import Priority
 from refbank.protocol.messages import Credential
+from refbank.server.scoring.fair_queue import compute_allowance
 
 _WINDOW_SECONDS = 10.0
 _MAX_SAMPLE_COUNT = 2000
-# A station that uses more than both of these on one node is faulty, not a sign of more demand.
-_STATION_CORE_COUNT = 0.25
-_MAX_RATIO_TO_MEDIAN = 4.0
 
 
 class ScoringLoad(msgspec.Struct, frozen=True, kw_only=True):
-    parts_per_second: float
-    core_count: float
+    parts_per_second: float  # live requests, whatever their number of patches
+    core_count: float  # that calls for replicas
     latency_p99_seconds: float
 
 
 class _Sample(NamedTuple):
     finished_at: float
     caller: Credential
-    is_live: bool
     part_count: float
     thread_seconds: float
-    latency_seconds: float
+    latency_seconds: float | None  # None for a background call, which waits by design
 
 
-def compute_weights(core_counts: Mapping[Credential, float]) -> dict[Credential, float]:
-    """Return the share of each caller's load that counts as demand for replicas."""
-    median = statistics.median_low(core_counts.values()) if len(core_counts) > 1 else 0.0
-    limit = max(_STATION_CORE_COUNT, _MAX_RATIO_TO_MEDIAN * median)
-    return {
-        caller: limit / count if caller.role == "station" and count > limit else 1.0
-        for caller, count in core_counts.items()
-    }
-
-
-def _summarize_samples(samples: deque[_Sample], seconds: float) -> ScoringLoad:
-    core_counts: defaultdict[Credential, float] = defaultdict(float)
+def _summarize_samples(samples: Sequence[_Sample], seconds: float) -> ScoringLoad:
+    """A station beyond the allowance is faulty: it is no sign of demand, and waits by design."""
+    core_counts: defaultdict[str, float] = defaultdict(float)
     for sample in samples:
-        core_counts[sample.caller] += sample.thread_seconds / seconds
-    weights = compute_weights(core_counts)
-    # Background calls and faulty stations wait by design, which must not raise the latency alert.
-    latencies = [s.latency_seconds for s in samples if s.is_live and weights[s.caller] == 1]
+        core_counts[sample.caller.credential_id] += sample.thread_seconds / seconds
+    allowance = compute_allowance(core_counts.values())
+    station_ids = {s.caller.credential_id for s in samples if s.caller.role == "station"}
+    faulty_ids = {key for key in station_ids if core_counts[key] > allowance}
+    latencies = [
+        s.latency_seconds
+        for s in samples
+        if s.latency_seconds is not None and s.caller.credential_id not in faulty_ids
+    ]
     return ScoringLoad(
-        parts_per_second=sum(s.part_count * weights[s.caller] for s in samples) / seconds,
-        core_count=sum(count * weights[caller] for caller, count in core_counts.items()),
+        parts_per_second=sum(sample.part_count for sample in samples) / seconds,
+        core_count=sum(allowance if key in faulty_ids else n for key, n in core_counts.items()),
         latency_p99_seconds=float(np.quantile(latencies, 0.99)) if latencies else 0.0,
     )
 
 
 class ScoringStatistics:
+    """Any thread may record a request."""
+
     def __init__(self) -> None:
-        self._samples: defaultdict[str, deque[_Sample]] = defaultdict(
-            lambda: deque(maxlen=_MAX_SAMPLE_COUNT)
-        )
+        self._samples: dict[str, deque[_Sample]] = {}
 
     def record_request(
         self,
         part_type: str,
         caller: Credential,
-        priority: Priority,
         part_count: float,
         thread_seconds: float,
-        latency_seconds: float,
+        latency_seconds: float | None,
     ) -> None:
-        now, is_live = time.monotonic(), priority == "live"
-        sample = _Sample(now, caller, is_live, part_count, thread_seconds, latency_seconds)
-        self._samples[part_type].append(sample)
+        if (samples := self._samples.get(part_type)) is None:
+            samples = self._samples.setdefault(part_type, deque(maxlen=_MAX_SAMPLE_COUNT))
+        samples.append(
+            _Sample(time.monotonic(), caller, part_count, thread_seconds, latency_seconds)
+        )
 
     def summarize_loads(self) -> dict[str, ScoringLoad]:
         now, loads = time.monotonic(), {}
-        for part_type, samples in self._samples.items():
-            while samples and samples[0].finished_at < now - _WINDOW_SECONDS:
-                samples.popleft()
+        for part_type, recorded in self._samples.copy().items():
+            samples = [s for s in recorded.copy() if s.finished_at >= now - _WINDOW_SECONDS]
             if samples:
                 is_truncated = len(samples) == _MAX_SAMPLE_COUNT
                 seconds = now - samples[0].finished_at if is_truncated else _WINDOW_SECONDS

@@ -52,16 +52,16 @@ def detect_instruction_set() -> str:
 
 INSTRUCTION_SET = detect_instruction_set()
 # Kernels allocate nothing, so they need no reference counting.
-_OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
 
 hold_during_forks(global_compiler_lock)
 
 
-def compile_cached(function: Kernel, **options: Any) -> Kernel:
-    """Compile `function` on its first call from Python. It releases the GIL."""
+def compile_cached(function: Kernel, *, nogil: bool = True, **options: Any) -> Kernel:
+    """Compile `function` on its first call from Python. With `nogil`, it releases the GIL."""
     cache = KernelCache(function)
     function.__qualname__ += f"_{cache.digest[:12]}"  # Its symbols are named after this.
-    dispatcher = njit(nogil=True, **options)(function)
+    dispatcher = njit(nogil=nogil, **options)(function)
     dispatcher._cache = cache
     kernel: Kernel = dispatcher
     return kernel

@@ -1,0 +1,81 @@
+"""Non-blocking byte streams on a socket, plain or with TLS. One thread at a time may use one."""
+
+from __future__ import annotations
+
+import contextlib
+import socket
+import ssl
+from collections import deque
+from typing import cast
+
+_WRITE_BYTES = 2**18
+
+
+class Stream:
+    """A plain stream. Every method but `close` raises OSError once the connection has failed."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.socket, self.unsent_bytes = connection, 0
+        self._output: deque[bytes] = deque()
+
+    def read_into(self, buffer: memoryview) -> int:
+        """Return the number of bytes read. Raise ConnectionError at the end of the stream.
+
+        Unless they fill `buffer`, wait for the socket before the next call. If they do, the stream
+        may hold more bytes although the socket is not readable.
+        """
+        try:
+            if count := self.socket.recv_into(buffer):
+                return count
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return 0
+        raise ConnectionResetError("the peer closed the connection")
+
+    def _send_bytes(self, data: bytes) -> int:
+        """After a result of 0, the next call must have the same `data`."""
+        try:
+            return self.socket.send(data)
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return 0
+
+    def add_output(self, data: bytes | bytearray | memoryview) -> None:
+        view = memoryview(data).cast("B")
+        self.unsent_bytes += len(view)
+        for start in range(0, len(view), _WRITE_BYTES):
+            self._output.append(bytes(view[start : start + _WRITE_BYTES]))
+
+    def send_output(self) -> None:
+        """Send as much as the socket accepts."""
+        while self._output and (count := self._send_bytes(self._output[0])):
+            self.unsent_bytes -= count
+            if remainder := self._output.popleft()[count:]:
+                self._output.appendleft(remainder)
+
+    def end_output(self) -> None:
+        """Tell a TLS peer that the following close is no truncation."""
+
+    def close(self) -> None:
+        self._output.clear()
+        self.socket.close()
+
+
+class PythonTlsStream(Stream):
+    """TLS through `ssl`, which releases the GIL for each record of 16 kB. See openssl.py."""
+
+    def __init__(self, context: ssl.SSLContext, connection: socket.socket) -> None:
+        super().__init__(
+            context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+        )
+
+    def read_into(self, buffer: memoryview) -> int:
+        size = count = super().read_into(buffer)
+        while count and size < len(buffer):
+            try:
+                size += (count := super().read_into(buffer[size:]))
+            except ConnectionResetError:  # The next call reports it.
+                break
+        return size
+
+    def end_output(self) -> None:
+        with contextlib.suppress(OSError):
+            cast(ssl.SSLSocket, self.socket).unwrap()

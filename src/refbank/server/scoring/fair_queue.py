@@ -1,0 +1,362 @@
+"""Decides which searches a node admits, merges, runs and joins. No I/O; the time is an argument.
+
+Jobs run in order of rank: their arrival plus a delay. An *ordinary* job has none. A job is delayed
+if it is background work, if its account's load exceeds the allowance, or if it takes far longer
+than expected. Every delay is finite, so nothing starves. See journal/node-workers.md.
+"""
+
+from __future__ import annotations
+
+import bisect
+import math
+import operator
+import statistics
+from collections.abc import Collection, Hashable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from refbank.errors import OverloadedError
+from refbank.protocol.call_options import Priority
+
+MAX_BACKLOG_SECONDS = 0.25  # of the work that is ahead of a job, for each worker
+
+# A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
+_DECAY_SECONDS = 2.0
+_ALLOWED_CORE_COUNT, _ALLOWED_RATIO_TO_MEDIAN = 0.25, 4.0
+_ALLOWED_SECONDS = _ALLOWED_CORE_COUNT * _DECAY_SECONDS
+_MIN_JOB_LOAD_SECONDS = _ALLOWED_SECONDS / 12  # so a flood shows before it has used any time
+_DOUBLING_DELAY_SECONDS = 2.0  # for each doubling of an excess
+_BACKGROUND_DELAY_SECONDS = 4.0
+_DELAYED_SHARE = 0.1  # of one worker: the most that a delayed search keeps on an overloaded node
+_RANKING_INTERVAL_SECONDS = 0.25
+_ACCOUNT_LIFETIME_SECONDS = 60.0
+
+_INITIAL_SECONDS_PER_PATCH = 2e-5
+_SAMPLE_WEIGHT = 0.25
+_OVERRUN_RATIO, _OVERRUN_SECONDS = 4.0, 0.02  # to the estimate, and in addition
+
+# Merging saves up to half of a search, and this much work leaves time for queueing in 100 ms.
+_MAX_MERGED_SECONDS = 0.045
+_MAX_MERGED_PATCH_COUNT = 10_240  # one batch of the kernel
+_MERGE_SCAN_COUNT = 64
+# A search gets a worker for this much of its time before later jobs start, and from idle workers.
+_SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER = 0.05, 0.015
+
+AccountKey = tuple[str, Priority]  # a credential's ID first
+
+
+def compute_allowance(core_counts: Collection[float]) -> float:
+    """Return the most cores that an ordinary credential uses, given the use of each one."""
+    return max(_ALLOWED_CORE_COUNT, _ALLOWED_RATIO_TO_MEDIAN * statistics.median_low(core_counts))
+
+
+def _compute_delay(seconds: float, allowed_seconds: float) -> float:
+    excess = seconds / allowed_seconds
+    return _DOUBLING_DELAY_SECONDS * math.log2(excess) if excess > 1 else 0.0
+
+
+@dataclass(slots=True)
+class DecayingSum:
+    value: float = 0.0
+    updated_at: float = -math.inf
+
+    def get_value(self, now: float) -> float:
+        return self.value * math.exp(min(self.updated_at - now, 0.0) / _DECAY_SECONDS)
+
+    def add_value(self, value: float, now: float) -> None:
+        self.value, self.updated_at = self.get_value(now) + value, now
+
+
+@dataclass(slots=True, eq=False)
+class Account:
+    base_delay_seconds: float
+    usage: DecayingSum = field(default_factory=DecayingSum)
+    open_seconds: float = 0.0
+    # By workload. They depend on the patches: a misconfigured camera's cost 1,000 times more.
+    seconds_per_patch: dict[Hashable, float] = field(default_factory=dict)
+
+    def get_load(self, now: float) -> float:
+        return self.usage.get_value(now) + self.open_seconds
+
+
+@dataclass(eq=False, kw_only=True)
+class Job:
+    account_key: AccountKey
+    workload: Hashable = None  # equal for jobs whose patches take a similar time
+    patch_count: int = 0
+    merge_key: Hashable = None  # equal for jobs that one search can answer; None for no other
+    used_seconds: float = 0.0
+    # Set by the queue.
+    account: Account = field(init=False)
+    estimated_seconds: float = field(init=False)
+    allowed_seconds: float = field(init=False)  # more time than this delays the job
+    queued_at: float = field(init=False)
+    rank: float = field(init=False)
+    is_delayed: bool = field(init=False)
+
+
+J = TypeVar("J", bound=Job)
+_get_rank = operator.attrgetter("rank")
+
+
+@dataclass(eq=False)
+class Batch(Generic[J]):
+    """Jobs that one search answers. The first one gives its rank."""
+
+    jobs: list[J]
+    estimated_seconds: float
+    used_seconds: float = 0.0
+    worker_count: int = 1
+    is_joinable: bool = False
+
+    @property
+    def has_overrun(self) -> bool:
+        """For merged jobs: whether one of them is probably delaying the others."""
+        return self.used_seconds > 2 * self.estimated_seconds + _OVERRUN_SECONDS
+
+    def has_room(self, seconds_per_worker: float) -> bool:
+        seconds = max(self.estimated_seconds, self.used_seconds)
+        return self.is_joinable and self.worker_count * seconds_per_worker < seconds
+
+
+class FairQueue(Generic[J]):
+    def __init__(self, worker_count: int) -> None:
+        self._worker_count = worker_count
+        self.waiting: list[J] = []  # in order of rank
+        self.running: list[Batch[J]] = []  # in order of their start
+        self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
+        self._accounts: dict[AccountKey, Account] = {}
+        self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
+        self._allowed_seconds, self._ranked_at = _ALLOWED_SECONDS, -math.inf
+        self._seconds_per_patch: dict[Hashable, float] = {}  # of ordinary jobs, for new accounts
+        self._ordinary_usage, self._usage = DecayingSum(), DecayingSum()
+
+    def get_utilization(self, now: float, *, is_ordinary: bool = False) -> float:
+        """Return the recent share of the workers' time that all jobs, or ordinary ones, used."""
+        usage = self._ordinary_usage if is_ordinary else self._usage
+        return usage.get_value(now) / (_DECAY_SECONDS * self._worker_count)
+
+    # Ranks
+
+    def _open_account(self, key: AccountKey, now: float) -> Account:
+        if (account := self._accounts.get(key)) is None:
+            delay_seconds = _BACKGROUND_DELAY_SECONDS if key[1] == "background" else 0.0
+            account = self._accounts[key] = Account(delay_seconds)
+        # One more account can move the median only if there are few.
+        moves_median = len(self._active_keys) < 3 and key not in self._active_keys
+        if moves_median or now > self._ranked_at + _RANKING_INTERVAL_SECONDS:
+            account.usage.add_value(0.0, now)
+            self._rank_all_jobs(now)
+        return account
+
+    def _rank_all_jobs(self, now: float) -> None:
+        loads = {}
+        for key, account in list(self._accounts.items()):
+            idle_seconds = 0.0 if account.open_seconds else now - account.usage.updated_at
+            if idle_seconds > _ACCOUNT_LIFETIME_SECONDS:
+                del self._accounts[key]
+            elif idle_seconds < 2 * _DECAY_SECONDS:
+                loads[key] = account.get_load(now) / _DECAY_SECONDS
+        self._active_keys, self._ranked_at = set(loads), now
+        live_loads = [load for key, load in loads.items() if key[1] == "live"]
+        self._allowed_seconds = compute_allowance(live_loads or [0.0]) * _DECAY_SECONDS
+        for batch in self.running:
+            self._rank_job(batch.jobs[0], now)
+        jobs, self.waiting, self._ordinary_count, self._ordinary_seconds = self.waiting, [], 0, 0.0
+        for job in jobs:
+            self._rank_job(job, now)
+            self._insert_job(job)
+
+    def _compute_account_delay(self, account: Account, now: float) -> float:
+        load_seconds = account.get_load(now)
+        return account.base_delay_seconds + _compute_delay(load_seconds, self._allowed_seconds)
+
+    def _rank_job(self, job: J, now: float) -> None:
+        own_delay = _compute_delay(
+            max(job.estimated_seconds, job.used_seconds), job.allowed_seconds
+        )
+        delay_seconds = self._compute_account_delay(job.account, now) + own_delay
+        job.rank, job.is_delayed = job.queued_at + delay_seconds, delay_seconds > 0
+
+    def is_delayed(self, key: AccountKey, now: float) -> bool:
+        account = self._accounts.get(key)
+        return account is not None and self._compute_account_delay(account, now) > 0
+
+    # Admission
+
+    def _measure_backlog(self, account: Account, rank: float, now: float) -> tuple[float, bool]:
+        """Return the seconds of work ahead of `rank` for each worker, and whether that is full."""
+        is_delayed = rank > now
+        if is_delayed:
+            ahead = self.waiting[: bisect.bisect_right(self.waiting, rank, key=_get_rank)]
+            count, seconds = len(ahead), sum(job.estimated_seconds for job in ahead)
+        else:  # Delayed jobs yield to it, whatever their rank.
+            count, seconds = self._ordinary_count, self._ordinary_seconds
+        for batch in self.running:
+            first = batch.jobs[0]
+            if not first.is_delayed or (is_delayed and first.account is account):
+                seconds += max(batch.estimated_seconds - batch.used_seconds, 0.0)
+        seconds /= self._worker_count
+        # Searches of any length may wait until each worker has a next one.
+        return seconds, seconds > MAX_BACKLOG_SECONDS and count >= self._worker_count
+
+    def measure_backlog(self, key: AccountKey, now: float) -> tuple[float, bool]:
+        """Return the backlog that the account's next job would meet, and whether it is full."""
+        account = self._open_account(key, now)
+        return self._measure_backlog(account, now + self._compute_account_delay(account, now), now)
+
+    def add_job(self, job: J, now: float) -> None:
+        """Raise OverloadedError if the backlog is full. A job without patches always fits."""
+        job.account = account = self._open_account(job.account_key, now)
+        if (cost := account.seconds_per_patch.get(job.workload)) is None:
+            job.merge_key, cost = None, self._seconds_per_patch.get(job.workload)
+        job.estimated_seconds = job.patch_count * (cost or _INITIAL_SECONDS_PER_PATCH)
+        allowed_seconds = _OVERRUN_RATIO * job.estimated_seconds + _OVERRUN_SECONDS
+        job.allowed_seconds = min(allowed_seconds if cost else math.inf, _ALLOWED_SECONDS)
+        job.queued_at = now
+        self._count_open_job(job, 1)
+        self._rank_job(job, now)
+        if job.patch_count and self._measure_backlog(account, job.rank, now)[1]:
+            self._count_open_job(job, -1)
+            credential_id, priority = job.account_key
+            raise OverloadedError(
+                f"this node's scoring queue is full for credential_id={credential_id!r} at "
+                f"priority={priority!r}"
+                + ("; send fewer requests at a time" if job.is_delayed else "")
+            )
+        self._insert_job(job)
+
+    def _count_open_job(self, job: J, sign: int) -> None:
+        if job.patch_count:
+            seconds = max(job.estimated_seconds, _MIN_JOB_LOAD_SECONDS)
+            seconds = job.account.open_seconds + sign * seconds
+            job.account.open_seconds = seconds if seconds > _MIN_JOB_LOAD_SECONDS / 2 else 0.0
+
+    def _insert_job(self, job: J) -> None:
+        bisect.insort_right(self.waiting, job, key=_get_rank)
+        if not job.is_delayed:
+            self._ordinary_count += 1
+            self._ordinary_seconds += job.estimated_seconds
+
+    def _remove_waiting_job(self, job: J) -> None:
+        self.waiting.remove(job)
+        if not job.is_delayed:
+            self._ordinary_count -= 1
+            seconds = self._ordinary_seconds - job.estimated_seconds
+            self._ordinary_seconds = seconds if self._ordinary_count else 0.0
+
+    def cancel_job(self, job: J) -> None:
+        """Remove `job` if it is waiting."""
+        if job in self.waiting:
+            self._remove_waiting_job(job)
+            self._count_open_job(job, -1)
+
+    # Work for the workers
+
+    def _start_batch(self, first: J, idle_count: int) -> Batch[J]:
+        batch, patch_count = Batch([first], first.estimated_seconds), first.patch_count
+        if first.merge_key is not None and len(self.waiting) > 1:
+            candidates = [
+                job
+                for job in self.waiting[:_MERGE_SCAN_COUNT]
+                if job.merge_key == first.merge_key
+                and job is not first
+                and job.is_delayed == first.is_delayed
+            ]
+            for job in candidates[: len(candidates) // (idle_count + 1)]:
+                seconds = batch.estimated_seconds + job.estimated_seconds
+                patch_count += job.patch_count
+                if seconds > _MAX_MERGED_SECONDS or patch_count > _MAX_MERGED_PATCH_COUNT:
+                    break
+                batch.jobs.append(job)
+                batch.estimated_seconds = seconds
+        for job in batch.jobs:
+            self._remove_waiting_job(job)
+        self.running.append(batch)
+        return batch
+
+    def _find_joinable_batch(self, idle_count: int) -> Batch[J] | None:
+        """`idle_count` other workers are idle. A delayed search leaves the last one idle."""
+        selected = None
+        for batch in self.running:
+            if batch.jobs[0].is_delayed:
+                if self.waiting or not (idle_count or batch.worker_count == 0):
+                    continue
+            elif batch.has_room(_SECONDS_PER_WORKER):
+                return batch
+            is_better = selected is None or selected.jobs[0].is_delayed
+            if is_better and not self.waiting and batch.has_room(_SECONDS_PER_IDLE_WORKER):
+                selected = batch
+        return selected
+
+    def has_work(self, idle_count: int) -> bool:
+        """Return whether one of `idle_count` idle workers would get a batch."""
+        return bool(self.waiting) or self._find_joinable_batch(idle_count - 1) is not None
+
+    def claim_work(self, idle_count: int) -> tuple[Batch[J], bool] | None:
+        """Return a batch, and whether the worker starts it. Otherwise it joins for one slice."""
+        if (batch := self._find_joinable_batch(idle_count)) is not None:
+            batch.worker_count += 1
+            return batch, False
+        return (self._start_batch(self.waiting[0], idle_count), True) if self.waiting else None
+
+    def claim_urgent_work(self, batch: Batch[J]) -> Batch[J] | None:
+        """Return the ordinary jobs that the worker of `batch` runs first."""
+        if (own := batch.jobs[0]).is_delayed:
+            for job in self.waiting:
+                if job.rank >= own.rank:
+                    break
+                if not job.is_delayed:
+                    return self._start_batch(job, 0)
+        return None
+
+    # Measured time
+
+    def charge_account(self, key: AccountKey, seconds: float, now: float) -> None:
+        self._open_account(key, now).usage.add_value(seconds, now)
+
+    def charge_batch(self, batch: Batch[J], seconds: float, now: float) -> None:
+        batch.used_seconds += seconds
+        share = seconds / len(batch.jobs)
+        for job in batch.jobs:
+            job.used_seconds += share
+            job.account.usage.add_value(share, now)
+        self._usage.add_value(seconds, now)
+        if (first := batch.jobs[0]).is_delayed:
+            # However long it has waited, it now falls behind the next ordinary job.
+            next_rank = next((job.rank for job in self.waiting if not job.is_delayed), now)
+            wait_seconds = max(next_rank - first.rank, 0.0) + seconds / _DELAYED_SHARE
+            first.queued_at = min(first.queued_at + wait_seconds, now)
+        else:
+            self._ordinary_usage.add_value(seconds, now)
+        if batch in self.running:  # After a split, a late worker finds `first` waiting.
+            self._rank_job(first, now)
+
+    def split_batch(self, batch: Batch[J], jobs: Collection[J]) -> None:
+        """Queue `jobs` again to run singly, and drop the batch's other ones."""
+        self.running.remove(batch)
+        for job in batch.jobs:
+            if job in jobs:
+                job.merge_key, job.used_seconds = None, 0.0
+                self._insert_job(job)
+            else:
+                self._count_open_job(job, -1)
+
+    def finish_batch(self, batch: Batch[J], *, is_complete: bool) -> None:
+        self.running.remove(batch)
+        patch_count = sum(job.patch_count for job in batch.jobs)
+        # The time of an incomplete search is a lower bound.
+        has_sample = patch_count and (is_complete or batch.used_seconds > batch.estimated_seconds)
+        for job in batch.jobs:
+            self._count_open_job(job, -1)
+            if has_sample:
+                sample = batch.used_seconds / patch_count
+                _update_cost(job.account.seconds_per_patch, job.workload, sample)
+                if not job.is_delayed:
+                    _update_cost(self._seconds_per_patch, job.workload, sample)
+
+
+def _update_cost(costs: dict[Hashable, float], workload: Hashable, sample: float) -> None:
+    # The first search of a bank can be far slower than the rest, from page faults.
+    cost = min(costs.get(workload, sample), _OVERRUN_RATIO * sample)
+    costs[workload] = cost + _SAMPLE_WEIGHT * (sample - cost)

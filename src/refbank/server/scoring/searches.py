@@ -1,0 +1,62 @@
+"""A request for a search of loaded shards, and how several of them become one search."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from refbank.errors import RefbankError, UnavailableError
+from refbank.search import CPU_BACKEND, Cancellation, ExactIndex
+from refbank.server.scoring.fair_queue import Job
+from refbank.vectors import Distances, VectorIds, Vectors
+
+Scores = tuple[Distances, VectorIds]
+
+
+class CallAbandonedError(UnavailableError):
+    def __str__(self) -> str:
+        return "the search was stopped, because its caller cancelled it or its timeout passed"
+
+
+@dataclass(eq=False, kw_only=True)
+class SearchJob(Job):
+    indexes: Sequence[ExactIndex]
+    patches: Vectors
+    upper_bounds: Distances | None = None
+    excluded_ids: VectorIds | None = None
+    top_count: int | None = None
+    sufficient_distance: float = 0.0
+    deadline: float = math.inf  # by `time.monotonic`
+    # A worker calls it once, unless the job has been cancelled.
+    deliver_outcome: Callable[[SearchJob, Scores | RefbankError], None]
+    is_cancelled: bool = False
+
+    def __post_init__(self) -> None:
+        self.patch_count = len(self.patches)
+        is_full = self.top_count is None and self.sufficient_distance == 0
+        if is_full and self.upper_bounds is None and self.excluded_ids is None:
+            self.merge_key = tuple(self.indexes)
+        mode = self.top_count is None, self.sufficient_distance == 0, self.upper_bounds is None
+        self.workload = self.workload, mode, self.patch_count.bit_length()
+
+
+def search_jobs(jobs: Sequence[SearchJob], cancellation: Cancellation) -> list[Scores]:
+    """Several `jobs` have one `merge_key`. No patch's result depends on the other patches."""
+    first = jobs[0]
+    distances, vector_ids = CPU_BACKEND.search_indexes(
+        first.indexes,
+        np.concatenate([job.patches for job in jobs]) if len(jobs) > 1 else first.patches,
+        upper_bounds=first.upper_bounds,
+        excluded_row_ids=first.excluded_ids,
+        top_count=first.top_count,
+        sufficient_distance=first.sufficient_distance,
+        cancellation=cancellation,
+    )
+    results, end = [], 0
+    for job in jobs:
+        rows = slice(end, end := end + job.patch_count)
+        results.append((distances[rows], vector_ids[rows]))
+    return results

@@ -1,0 +1,198 @@
+"""The scheduling decisions, in simulated time."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+import pytest
+
+from refbank.errors import OverloadedError
+from refbank.protocol.messages import Credential
+from refbank.server.scoring.fair_queue import MAX_BACKLOG_SECONDS, FairQueue, Job
+from refbank.server.scoring.statistics import ScoringStatistics
+
+STEP_SECONDS, PART_SECONDS = 0.002, 0.004
+HEALTHY, FAULTY = ("healthy", "live", "door"), ("faulty", "live", "door")
+
+
+@dataclass(eq=False, kw_only=True)
+class SimulatedJob(Job):
+    flow: tuple
+    seconds: float
+    arrived_at: float
+
+
+class SimulatedNode:
+    """Its workers follow `ScoringWorkers`, with slices of one step. They merge no jobs."""
+
+    def __init__(self, worker_count):
+        self.queue, self.now = FairQueue(worker_count), 0.0
+        self.stacks = [[] for _ in range(worker_count)]
+        self.latencies, self.refusals = defaultdict(list), defaultdict(int)
+        self.used_seconds = defaultdict(float)
+
+    def submit_job(self, flow, seconds=PART_SECONDS, merge_key=None):
+        job = SimulatedJob(
+            account_key=flow[:2],
+            workload=flow[2],
+            patch_count=800,
+            merge_key=merge_key,
+            flow=flow,
+            seconds=seconds,
+            arrived_at=self.now,
+        )
+        try:
+            self.queue.add_job(job, self.now)
+        except OverloadedError:
+            self.refusals[flow] += 1
+        return job
+
+    def run_slice(self, stack):
+        if stack and (urgent := self.queue.claim_urgent_work(stack[-1])):
+            stack.append(urgent)
+        elif not stack and (work := self.queue.claim_work(0)):
+            stack.append(work[0])
+        if stack:
+            job = stack[-1].jobs[0]
+            self.queue.charge_batch(stack[-1], STEP_SECONDS, self.now)
+            self.used_seconds[job.flow] += STEP_SECONDS
+            if job.used_seconds >= job.seconds - 1e-9:
+                self.queue.finish_batch(stack.pop(), is_complete=True)
+                self.latencies[job.flow].append(self.now + STEP_SECONDS - job.arrived_at)
+
+    def run(self, seconds, *sources):
+        """Each source is an interval in seconds, then the arguments of `submit_job`."""
+        for step in range(round(seconds / STEP_SECONDS)):
+            for interval_seconds, *arguments in sources:
+                if step % round(interval_seconds / STEP_SECONDS) == 0:
+                    self.submit_job(*arguments)
+            for stack in self.stacks:
+                self.run_slice(stack)
+            self.now += STEP_SECONDS
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 4])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        (0.002, FAULTY, 0.02),
+        (0.5, FAULTY, 15.0),
+        (0.5, ("faulty", "live", "hood"), 15.0),
+        (0.002, ("faulty", "background", "door"), 0.1),
+        (0.002, ("healthy", "background", "door"), 0.1),
+    ],
+    ids=["flood", "unexpectedly slow", "slow", "bulk", "own bulk"],
+)
+def test_only_the_account_that_overloads_the_node_waits_and_is_refused(fault, worker_count):
+    node = SimulatedNode(worker_count)
+    node.run(1.0, fault)
+    node.run(20.0, fault, (0.1, HEALTHY))
+    assert node.refusals[HEALTHY] == 0 < node.refusals[fault[1]]
+    assert len(node.latencies[HEALTHY]) == 200
+    assert sorted(node.latencies[HEALTHY])[-3] < 1.5 * PART_SECONDS
+    assert node.used_seconds[fault[1]] > 0.9 * 20 * worker_count
+
+
+def test_far_part_of_a_healthy_credential_yields_to_its_other_parts():
+    node = SimulatedNode(1)
+    node.run(1.0, (0.1, HEALTHY))
+    node.submit_job(("healthy", "live", "door"), 15.0)
+    node.run(2.0, (0.1, HEALTHY))
+    assert len(node.latencies[HEALTHY]) == 30 and max(node.latencies[HEALTHY]) < 0.05
+
+
+def test_credential_does_not_get_a_share_for_each_of_its_part_types():
+    node, single = SimulatedNode(2), ("a", "live", "door")
+    flows = [("b", "live", f"type-{index}") for index in range(5)]
+    node.run(30.0, (0.03, single, 0.02), *((0.004, flow, 0.02) for flow in flows))
+    assert node.used_seconds[single] / 60 > 0.15
+
+
+def test_flood_falls_behind_before_it_has_used_any_time():
+    node = SimulatedNode(1)
+    node.run(0.01, (1.0, HEALTHY))
+    for _ in range(40):
+        node.submit_job(FAULTY)
+    assert node.queue.waiting.index(node.submit_job(HEALTHY)) <= 12
+
+
+def test_ordinary_stations_are_served_in_order_of_arrival():
+    node, flows = SimulatedNode(1), [(f"s{index}", "live", "door") for index in range(12)]
+    for index, flow in enumerate(flows):
+        node.submit_job(flow, 0.016 - 0.001 * index)
+    node.run(1.0)
+    assert list(node.latencies) == flows
+
+
+def test_lone_credential_is_served_in_order_of_arrival_at_any_load():
+    node = SimulatedNode(2)
+    node.run(5.0, (0.002, ("shared", "live", "door")), (0.5, ("shared", "live", "hood")))
+    names = 30 * ["door"] + 5 * ["hood", "door"]
+    jobs = [node.submit_job(("shared", "live", name)) for name in names]
+    assert node.queue.waiting[-40:] == jobs and not any(job.is_delayed for job in jobs)
+
+
+@pytest.mark.parametrize("priority", ["live", "background"])
+def test_heavy_account_progresses_while_ordinary_stations_overload_the_node(priority):
+    node, heavy = SimulatedNode(1), ("heavy", priority, "door")
+    stations = [(0.5 + 0.002 * i, (f"s{i}", "live", "door"), 0.02) for i in range(30)]
+    node.run(40.0, *stations, (0.1, heavy, 0.02))
+    assert 0.01 < node.used_seconds[heavy] / 40 < 0.25
+    assert max(node.latencies[heavy]) < 10
+
+
+def test_overload_bounds_the_latency_of_the_parts_that_are_served():
+    node = SimulatedNode(2)
+    node.run(10.0, *((0.1 + 0.002 * i, (f"s{i}", "live", "door"), 0.02) for i in range(60)))
+    assert sum(node.used_seconds.values()) > 0.99 * 20 and node.refusals
+    assert max(map(max, node.latencies.values())) < 1.6 * MAX_BACKLOG_SECONDS
+
+
+def test_only_measured_jobs_of_one_version_are_merged_and_idle_workers_get_a_share():
+    node, flows = SimulatedNode(2), [(f"s{index}", "live", "door") for index in range(7)]
+    node.run(0.1, *((1.0, flow) for flow in flows))
+    new = node.submit_job(("new", "live", "door"), merge_key="v1")
+    jobs = [node.submit_job(flow, merge_key="v1") for flow in flows]
+    other = node.submit_job(flows[0], merge_key="v2")
+    batches = [node.queue.claim_work(idle_count)[0].jobs for idle_count in (0, 1, 0, 0)]
+    assert batches == [[new], jobs[:4], jobs[4:], [other]]
+
+
+@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.004, (1, 1)), (0.19, (4, 8))])
+def test_long_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds, expected_counts):
+    node = SimulatedNode(8)
+    node.run(1.0, (1.0, HEALTHY, seconds))
+    node.submit_job(HEALTHY)
+    batch, _ = node.queue.claim_work(7)
+    batch.is_joinable = True
+    node.submit_job(("other", "live", "door"))
+    while node.queue.claim_work(0)[0] is batch:
+        pass
+    assert batch.worker_count == expected_counts[0]
+    while batch.worker_count < 8 and node.queue.claim_work(0):
+        pass
+    assert batch.worker_count == expected_counts[1]
+
+
+def record_requests(statistics, credential_id, role, thread_seconds, latency_seconds):
+    credential = Credential(credential_id=credential_id, role=role, subject="s")
+    for _ in range(10):
+        statistics.record_request("door", credential, 1, thread_seconds, latency_seconds)
+
+
+@pytest.mark.parametrize(("role", "expected_core_count"), [("station", 0.35), ("admin", 4.1)])
+def test_faulty_station_adds_little_demand_and_no_latency(role, expected_core_count):
+    statistics = ScoringStatistics()
+    for index in range(10):
+        record_requests(statistics, f"s{index}", "station", 0.01, 0.01)
+    record_requests(statistics, "heavy", role, 4.0, 5.0)
+    load = statistics.summarize_loads()["door"]
+    assert load.core_count == pytest.approx(expected_core_count)
+    assert (load.latency_p99_seconds == 0.01) == (role == "station")
+
+
+def test_lone_station_credential_counts_in_full():
+    statistics = ScoringStatistics()
+    record_requests(statistics, "shared", "station", 4.0, 0.3)
+    load = statistics.summarize_loads()["door"]
+    assert (load.core_count, load.latency_p99_seconds) == pytest.approx((4.0, 0.3))
+    assert load.parts_per_second == 1

@@ -1,0 +1,149 @@
+"""The scoring workers, with real searches."""
+
+import contextlib
+import math
+import queue
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from refbank.errors import OverloadedError, RefbankError
+from refbank.search import ExactIndex, search_indexes
+from refbank.search.cpu.runtime.threads import get_job_runner
+from refbank.server.scoring import fair_queue, workers
+from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
+
+PARTS = np.random.default_rng(0).random((8, 800, 16), np.float32)
+ENDLESS = PARTS[0] + 1000  # The fixture `node` searches it until it is cancelled.
+
+
+@pytest.fixture(scope="module")
+def indexes():
+    return [ExactIndex.build(np.random.default_rng(1).random((5000, 16), np.float32))]
+
+
+class Node:
+    def __init__(self, indexes):
+        self.indexes, self.outcomes, self.batch_sizes = indexes, queue.Queue(), []
+        self.has_started, self.has_stopped = threading.Event(), threading.Event()
+        self.may_search = threading.Event()
+        self.may_search.set()
+
+    def start(self, thread_count):
+        self.workers = workers.ScoringWorkers(thread_count)
+        self.workers.start()
+
+    def submit_job(self, credential_id, patches, priority="live", **options):
+        job = SearchJob(
+            account_key=(credential_id, priority),
+            indexes=self.indexes,
+            patches=patches,
+            deliver_outcome=lambda *pair: self.outcomes.put(pair),
+            **options,
+        )
+        self.workers.submit_job(job)
+        return job
+
+    def search_jobs(self, jobs, cancellation):
+        self.may_search.wait()
+        self.batch_sizes.append(len(jobs))
+
+        def run_endless_slice(seconds):
+            self.has_started.set()
+            stop_time = time.thread_time() + seconds
+            while time.thread_time() < stop_time:
+                pass
+            return cancellation.is_cancelled
+
+        if any(job.patches is ENDLESS for job in jobs):
+            get_job_runner()(run_endless_slice)
+            self.has_stopped.set()
+        return search_jobs(jobs, cancellation)
+
+    def check_next_outcome(self):
+        job, outcome = self.outcomes.get()
+        expected = search_indexes(self.indexes, job.patches, top_count=job.top_count)
+        np.testing.assert_array_equal(outcome, expected)
+        return job
+
+
+@pytest.fixture
+def node(indexes, monkeypatch):
+    result = Node(indexes)
+    monkeypatch.setattr(workers, "search_jobs", result.search_jobs)
+    monkeypatch.setattr(fair_queue, "MAX_BACKLOG_SECONDS", math.inf)
+    yield result
+    result.workers.stop()
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_endless_search_yields_to_a_part_and_stops_when_cancelled(node, thread_count):
+    node.start(thread_count)
+    endless = node.submit_job("faulty", ENDLESS)
+    node.has_started.wait()
+    assert node.submit_job("healthy", PARTS[0]) is node.check_next_outcome()
+    assert not node.has_stopped.is_set()
+    node.workers.cancel_job(endless)
+    node.has_stopped.wait()
+    assert node.submit_job("healthy", PARTS[1]) is node.check_next_outcome()
+
+
+def test_search_stops_at_its_deadline(node):
+    node.start(1)
+    node.submit_job("faulty", ENDLESS, deadline=time.monotonic() + 0.05)
+    assert isinstance(node.outcomes.get()[1], CallAbandonedError)
+
+
+def test_merged_parts_get_their_own_results_also_beside_an_endless_one(node, monkeypatch):
+    monkeypatch.setattr(fair_queue, "_MAX_MERGED_SECONDS", math.inf)
+    monkeypatch.setattr(fair_queue, "_ALLOWED_CORE_COUNT", 100)
+    node.start(1)
+    for index in range(5):
+        node.submit_job(f"s{index}", PARTS[0])
+        node.check_next_outcome()
+    for last_part in PARTS[4], ENDLESS:
+        node.may_search.clear()
+        jobs = [node.submit_job("first", PARTS[0], top_count=1)]
+        jobs += [node.submit_job(f"s{index}", PARTS[index][: 800 - index]) for index in range(4)]
+        node.submit_job("s4", last_part)
+        node.batch_sizes.clear()
+        node.may_search.set()
+        assert [node.check_next_outcome() for _ in jobs] == jobs
+        assert node.batch_sizes[:2] == [1, 5]
+        if last_part is not ENDLESS:
+            node.check_next_outcome()
+
+
+@pytest.mark.parametrize("top_count", [None, 5])
+def test_joined_merged_and_cancelled_searches_leave_the_others_exact(node, top_count, monkeypatch):
+    monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
+    monkeypatch.setattr(workers, "_SLICE_SECONDS", 1e-5)
+    node.start(3)
+    jobs = []
+    for index in range(60):
+        priority = "background" if index % 3 == 0 else "live"
+        with contextlib.suppress(OverloadedError):
+            jobs.append(
+                node.submit_job(f"s{index % 5}", PARTS[index % 8], priority, top_count=top_count)
+            )
+        if index % 7 == 6:
+            node.workers.cancel_job(jobs.pop(-2))
+    remaining = set(jobs)
+    while remaining:
+        remaining.discard(node.check_next_outcome())
+
+
+def test_failed_search_is_reported_and_leaves_its_worker_running(node):
+    node.start(1)
+    node.submit_job("s", PARTS[0][:, :3])
+    assert isinstance(node.outcomes.get()[1], RefbankError)
+    assert node.submit_job("s", PARTS[0]) is node.check_next_outcome()
+
+
+def test_delayed_searches_are_not_in_the_utilization_that_clients_see(node):
+    node.start(1)
+    node.submit_job("s", PARTS[0], "background")
+    node.check_next_outcome()
+    assert node.workers.get_utilization(is_ordinary=True) == 0 < node.workers.get_utilization()

@@ -200,6 +200,9 @@ class ContributionApi:
         if credential.role == "station":
             record = await ingest.read_contribution(retraction.contribution_id)
             await self._authorize_station_retraction(credential.subject, record.receipt)
+        elif not await self._node.feature_level.has_upgraded_members():
+            # A node of release 0.3.0 would acknowledge a resend without its unmatched retraction.
+            await ingest.read_contribution(retraction.contribution_id)
         return create_json_response(await ingest.retract_contribution(retraction))
 
     async def retract_contributions(self, request: web.Request) -> web.Response:

@@ -12,11 +12,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank import Station, errors
+from refbank import Client, Station, errors
 from refbank.protocol.heads import read_statement, sign_head
 from refbank.protocol.signatures import SigningKey
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.config import read_node_config
+from refbank.station import head_tracker
 from refbank.station.head_tracker import add_head
 from refbank.testing import LocalCluster
 
@@ -166,6 +167,19 @@ def test_station_that_opens_after_its_number_was_reused_passes_nothing(factory, 
         wait_until(lambda: "may lack retractions" in (station.inspect_part(part).reason or ""))
         factory.recover_cluster()
         wait_until(lambda: station.inspect_part(part).outcome == "pass")
+
+
+def test_plant_node_that_keeps_the_lost_head_does_not_hide_the_rollback(factory, monkeypatch):
+    monkeypatch.setattr(head_tracker, "_POLL_SECONDS", 0.2)
+    factory.take_snapshot()
+    factory.publish_vectors()
+    head = factory.admin.get_signed_head("panel")
+    monkeypatch.setattr(Client, "get_signed_head", lambda *_, **__: head)
+    with factory.open_station() as station:
+        station.sync_contributions()
+        factory.restore_snapshot()
+        monkeypatch.setattr(head_tracker, "_CHECK_INTERVAL_SECONDS", 0.0)
+        wait_until(factory.list_rollbacks)
 
 
 def test_pending_contribution_is_published_only_by_the_recovery(factory):

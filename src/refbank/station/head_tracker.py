@@ -24,6 +24,8 @@ from refbank.station.state_files import read_state_file, write_state_file
 
 _POLL_SECONDS = 10.0
 _REPLICA_SILENCE_SECONDS = 30.0  # A replica's long polls make others unnecessary.
+# A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
+_CHECK_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS = 2.0
 _MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
 
@@ -74,7 +76,7 @@ class HeadTracker:
         self._released_version = read_statement(self._heads[0]).version if self._heads else 0
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._needs_check = self._is_requested = True
-        self._is_stopping = False
+        self._checked_at, self._is_stopping = time.monotonic(), False
         self._thread = threading.Thread(target=self._run_loop, name="refbank-heads", daemon=True)
 
     def start(self) -> None:
@@ -197,7 +199,8 @@ class HeadTracker:
                 self._store_heads(add_head(self._heads, head, previous_digest))
 
     def _check_heads(self, timeout_seconds: float) -> None:
-        for head in self._heads[: None if self._needs_check else -1]:
+        is_due = self._needs_check or time.monotonic() - self._checked_at > _CHECK_INTERVAL_SECONDS
+        for head in self._heads[: None if is_due else -1]:
             check = self._client.check_signed_head(
                 self._part_type, head, timeout_seconds=timeout_seconds
             )
@@ -211,3 +214,5 @@ class HeadTracker:
             if check.outcome == "obsolete" or head != self._heads[-1]:
                 self._store_heads([other for other in self._heads if other != head])
         self._needs_check, self._lost = False, None
+        if is_due:
+            self._checked_at = time.monotonic()

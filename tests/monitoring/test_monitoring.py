@@ -125,6 +125,19 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
         assert any(re.fullmatch(pattern, path) for path in paths), pattern
 
 
+@pytest.mark.parametrize("patch_count", [7, 3001])
+def test_a_live_part_counts_once_whatever_its_patch_count(cluster, token, patch_count):
+    client, name = cluster.create_client(), f"size-{patch_count}"
+    client.create_part_type(name, dimension=4)
+    client.wait_until_published(
+        client.submit_contribution(name, np.eye(4), station_id="s", sequence=1)
+    )
+    client.score_patches(name, np.ones((800, 4)), priority="background")
+    client.score_patches(name, np.ones((patch_count, 4)))
+    rate = scrape_samples(cluster.endpoints[0], token)["refbank_parts_per_second", name]
+    assert rate in (0.1, 0.2)  # in 10 s; a slow request may be hedged
+
+
 def test_a_lost_majority_shows_in_the_metrics(cluster, token):
     endpoint = cluster.endpoints[0]
     try:

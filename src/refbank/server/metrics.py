@@ -64,7 +64,7 @@ _PART_TYPE_FIELDS = {
     "refbank_deferred_retractions": ("Left to later versions.", "deferred_retraction_count"),
     "refbank_live_replicas": ("Replicas of the least replicated shard.", "live_replica_count"),
     "refbank_parts_per_second": (
-        "Recent scoring rate in parts of 800 patches.",
+        "Live parts that nodes have scored recently, whatever their patch count.",
         "parts_per_second",
     ),
     "refbank_scoring_p99_seconds": ("Recent p99 at the slowest replica.", "latency_p99_seconds"),

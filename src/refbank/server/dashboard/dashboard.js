@@ -12,6 +12,7 @@ const searchInput = document.getElementById("station-search");
 const histories = new Map();
 let snapshot = null; // the newest status, with its time on the node's clock and on the browser's
 let failure = null; // the error of the last refresh
+let firstRefusal = null;
 
 class RefusedTokenError extends Error {}
 
@@ -29,7 +30,9 @@ async function fetchJson(path) {
   }
   if (!response.ok) {
     const { message = `HTTP status ${response.status}` } = await response.json().catch(() => ({}));
-    throw response.status === 401 ? new RefusedTokenError(message) : new Error(message);
+    if (response.status !== 401) throw new Error(message);
+    // A browser forgets a refused token, so later refusals only say that it is missing.
+    throw (firstRefusal ??= new RefusedTokenError(message));
   }
   // Ages use the node's clock, because the browser's may be wrong.
   return { body: await response.json(), now: Date.parse(response.headers.get("Date")) / 1000 };
@@ -118,8 +121,7 @@ async function refreshPage() {
     [snapshot, failure] = [{ status, now, receivedAt: Date.now() }, null];
     historyRefresh ??= refreshHistories(status.part_types).finally(() => (historyRefresh = null));
   } catch (error) {
-    // A browser forgets a refused token, so later refusals only say that it is missing.
-    if (!(failure instanceof RefusedTokenError)) failure = error;
+    failure = error;
   }
   setTimeout(refreshPage, 1000 * REFRESH_SECONDS);
   renderPage();

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from refbank.testing.faults.failpoint_faults import list_failpoints
 from refbank.testing.faults.runner import run_faults
 from refbank.testing.faults.sandbox import can_mount_disks, get_sandbox_prefix
 from refbank.testing.faults.testbed import RunOptions
@@ -174,3 +175,9 @@ class TestDiskRegressions:
     def test_promises_hold(self, tmp_path):
         fault_names = ["fill_replica_disks", "block_replica_disks", "fill_plant_disks"]
         assert_promises_hold_in_sandbox(tmp_path, 7, fault_names)
+
+
+def test_failpoints_of_a_rejoin_get_a_node_with_an_empty_disk():
+    """Otherwise no process reaches them, and their faults are skipped with only a warning."""
+    names = {failpoint.name for failpoint in list_failpoints() if failpoint.is_in_rejoin}
+    assert names >= {"admission-after-boot-record", "rejoin-after-repair", "rejoin-after-learner"}

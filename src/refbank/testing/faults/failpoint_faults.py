@@ -23,22 +23,21 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Failpoint:
-    name: str
-    path: Path  # of the module, relative to the package
+    name: str  # Its prefix, unlike the path of its module, says which fault reaches it.
 
     @property
     def is_in_rejoin(self) -> bool:
-        return not {"rejoin", "etcd"}.isdisjoint(self.path.parts)
+        return self.name.startswith(("rejoin-", "admission-"))
 
     @property
     def is_in_packing(self) -> bool:
-        return self.path.stem == "packing"
+        return self.name.startswith("pack-")
 
 
 def list_failpoints() -> list[Failpoint]:
     package_directory = Path(refbank.__file__).parent
     return [
-        Failpoint(name, path.relative_to(package_directory))
+        Failpoint(name)
         for path in sorted(package_directory.rglob("*.py"))
         for name in _CALL_PATTERN.findall(path.read_text())
     ]

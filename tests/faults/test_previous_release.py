@@ -9,9 +9,15 @@ from refbank.testing.faults.runner import insert_upgrade
     ("fault_names", "expected"),
     [
         ("kill_merger", "kill_merger restart_in_turn"),
-        ("kill_merger retract_during_sync", "kill_merger restart_in_turn retract_during_sync"),
-        ("restart_in_turn retract_during_sync", "restart_in_turn retract_during_sync"),
+        (
+            "kill_merger restore_cluster_under_line",
+            "kill_merger restart_in_turn restore_cluster_under_line",
+        ),
+        (
+            "restart_in_turn restore_cluster_under_line",
+            "restart_in_turn restore_cluster_under_line",
+        ),
     ],
 )
-def test_upgrade_precedes_the_first_sync_of_a_new_station(fault_names, expected):
+def test_upgrade_precedes_the_first_restore(fault_names, expected):
     assert insert_upgrade(fault_names.split()) == expected.split()

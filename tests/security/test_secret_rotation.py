@@ -11,7 +11,10 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
+
 from refbank import AsyncClient, Client, errors
+from refbank.deployment.cluster_directory import write_config_file
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol import credentials
 from refbank.protocol.messages import PartTypeSettings
@@ -19,10 +22,23 @@ from refbank.protocol.signatures import SigningKey
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
 from refbank.testing.faults.audit import wait_until_resolved
-from refbank.testing.shared_secret import share_secret
 
 NODES = [NodeSpec(), NodeSpec(), NodeSpec(), *[NodeSpec(storage=False, site="plant")] * 2]
 TIMEOUT = {"timeout_seconds": 300}
+
+
+def share_secret(cluster):
+    """Give a new cluster the secret files and first token of release 0.2.0; return the secret."""
+    authority_directory = cluster.directory.path / "authority"
+    (authority_directory / "keys.json").unlink()
+    cluster.directory.rewrite_secret_files()
+    secret = (authority_directory / "cluster.secret").read_text().strip()
+    cluster.admin_token = credentials.sign_legacy_token(
+        secret, credentials.create_credential("admin", "admin")
+    )
+    config = msgspec.toml.decode(cluster.client_config_path.read_bytes())
+    write_config_file(cluster.client_config_path, {**config, "token": cluster.admin_token})
+    return secret
 
 
 def run_cluster_command(cluster, *arguments):

@@ -129,28 +129,25 @@ _LINE_DISK_FAULTS: list[Fault] = [
 
 def list_faults(options: RunOptions) -> dict[str, Fault]:
     """Return the faults that a run with `options` can inject on this machine."""
-    has_etcd, has_packs = options.metadata == "etcd", options.previous_release is None
-    has_line = options.previous_release is None  # Release 0.2.0 serves no replicas.
+    has_etcd, is_current = options.metadata == "etcd", options.previous_release is None
     groups: list[tuple[list[Fault], bool]] = [
         (_PORTABLE_FAULTS, True),
-        ([review_faults.break_camera], options.previous_release is None),
-        ([snapshot_faults.restore_snapshots_of_all_nodes], options.previous_release is None),
-        ([pack_faults.damage_packs], has_packs),
+        ([review_faults.break_camera], True),
+        ([snapshot_faults.restore_snapshots_of_all_nodes, pack_faults.damage_packs], is_current),
         (_ETCD_FAULTS, has_etcd),
-        (_SQLITE_FAULTS, not has_etcd and options.previous_release is None),
+        (_SQLITE_FAULTS, not has_etcd and is_current),
         (_NETWORK_FAULTS, options.is_sandboxed),
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
         (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
-        (_LINE_FAULTS, has_line),
-        ([replica_faults.retract_while_line_is_cut_off], has_line and options.is_sandboxed),
-        (_LINE_DISK_FAULTS, has_line and options.is_sandboxed and can_mount_disks()),
+        (_LINE_FAULTS, True),
+        ([replica_faults.retract_while_line_is_cut_off], options.is_sandboxed),
+        (_LINE_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
         ([process_faults.jump_clocks], process_faults.FAKETIME_LIBRARY is not None),
     ]
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
-    if has_line:
-        faults |= replica_faults.list_faults_under_line(faults)
+    faults |= replica_faults.list_faults_under_line(faults)
     for failpoint in list_failpoints():
-        if (has_etcd or not failpoint.is_in_rejoin) and (has_packs or not failpoint.is_in_packing):
+        if (has_etcd or not failpoint.is_in_rejoin) and (is_current or not failpoint.is_in_packing):
             for action in ("kill", "stop"):
                 fault = functools.partial(interrupt_at_failpoint, failpoint, action)
                 faults[f"{action}@{failpoint.name}"] = fault

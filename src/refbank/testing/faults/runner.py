@@ -22,7 +22,7 @@ from refbank.testing.history import Report, check_history, events, read_history
 
 REPORT_NAME = "report.json"
 _UPGRADE_FAULT_NAME = "restart_in_turn"
-_FAULTS_OF_UPGRADED_NODES = {"retract_during_sync", "restore_with_surviving_nodes"}
+_FAULTS_OF_UPGRADED_NODES = {"restore_cluster_under_line", "restore_with_surviving_nodes"}
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +37,7 @@ def draw_fault_names(options: RunOptions, fault_count: int) -> list[str]:
 
 
 def insert_upgrade(fault_names: Sequence[str]) -> list[str]:
-    """Restart every node before a fault or the audit needs a sync of this release's Station."""
+    """Restart every node before this release's `restore` or the audit needs them."""
     names = list(fault_names)
     index = next((i for i, n in enumerate(names) if n in _FAULTS_OF_UPGRADED_NODES), len(names))
     if _UPGRADE_FAULT_NAME not in names[:index]:

@@ -34,7 +34,6 @@ from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient
 from refbank.testing.history.events import QuorumChange, Recovery, Restore
 from refbank.testing.local_cluster import LocalCluster
-from refbank.testing.shared_secret import share_secret
 
 PLANT_COUNT = 2
 _SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
@@ -119,19 +118,14 @@ class FaultTestbed:
         self.disks: dict[Path, Disk] = {}  # by mount point
         self.voters = list(range(options.node_count))
         self.nodes = list(self.voters)  # the current members
-        overrides: dict[str, object] = {"scoring_thread_count": 2, "merge_thread_count": 1}
-        if options.previous_release is not None:
-            overrides["deployment_id"] = None  # as in the bundles of release 0.2.0
         self.cluster = LocalCluster(
             directory / "cluster",
             metadata=options.metadata,
             nodes=[NodeSpec(host=self._add_host(f"node-{index}")) for index in self.voters],
-            config_overrides=overrides,
+            config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
             environment=lambda index: self._environment | self.node_environments.get(index, {}),
             command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
         )
-        if options.previous_release is not None:
-            share_secret(self.cluster)
         for index in self.nodes:
             self._mount_disk(self.cluster.get_data_directory(index))
         self.plants = [self._create_plant(f"plant-{index}") for index in range(PLANT_COUNT)]
@@ -168,7 +162,7 @@ class FaultTestbed:
     def _create_plant(self, name: str) -> Plant:
         directory = PlantDirectory(self.directory / "plants" / name)
         if self._options.previous_release is not None:
-            directory.unscreened_marker_path.touch()
+            directory.mixed_releases_path.touch()
         self._add_host(name)
         self._mount_disk(directory.disk_directory)
         return Plant(directory, self._get_command_prefix(name))

@@ -52,12 +52,14 @@ PHASES = ("steady", "restart", "updates", "outage")
 worker = SimpleNamespace()  # the state of a worker process
 
 
-def prepare_worker(cores, cgroup):
-    os.sched_setaffinity(0, cores)
+def prepare_worker(cores, cgroup, niceness):
     if cgroup is not None:
         (cgroup / "cgroup.procs").write_text(str(os.getpid()))
     for thread in psutil.Process().threads():
         os.sched_setaffinity(thread.id, cores)
+    if niceness:  # Linux weighs sessions against each other first.
+        os.setsid()
+        Path("/proc/self/autogroup").write_text(str(niceness))
 
 
 def open_station(options, endpoints, token, directory):
@@ -145,7 +147,8 @@ class Benchmark:
 
     def start_worker(self, cgroup=None):
         context = multiprocessing.get_context("spawn")
-        self.workers.append(ProcessPoolExecutor(1, context, prepare_worker, (self.cores, cgroup)))
+        arguments = self.cores, cgroup, self.options.niceness
+        self.workers.append(ProcessPoolExecutor(1, context, prepare_worker, arguments))
         return self.workers[-1]
 
     def start_station(self):
@@ -156,9 +159,9 @@ class Benchmark:
         return round(seconds, 1)
 
     def measure_memory(self):
-        """The whole process counts, and memory that it shares counts in full."""
+        """The whole process counts, except mapped files. Shared memory counts in full."""
         lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
-        byte_count = sum(1024 * int(x.split()[1]) for x in lines if x[:7] in ("RssAnon", "RssFile"))
+        byte_count = sum(1024 * int(line.split()[1]) for line in lines if line[:7] == "RssAnon")
         for line in Path(f"/proc/{self.process.pid}/maps").read_text().splitlines():
             start, end = (int(address, 16) for address in line.split()[0].split("-"))
             byte_count += (end - start) * ("memfd:refbank" in line)
@@ -230,7 +233,7 @@ class Benchmark:
         reports = self.client.list_station_reports
         while all(r.report.loaded_version != self.head.version for r in reports(PART_TYPE)):
             time.sleep(1.0)
-        time.sleep(20.0)
+        time.sleep(40.0)
         return versions
 
     def measure_updates(self):
@@ -253,6 +256,8 @@ class Benchmark:
         for version, (published_at, kind) in versions.items():
             seconds = round(records[records[:, 1] >= version, 2].min() - published_at, 1)
             delays[kind] = max(seconds, delays.get(kind, 0.0))
+        if self.options.trace_path:
+            np.savez(self.options.trace_path, parts=records, memory=memory_factors)
         changed_bytes = 4 * first.dimension * (self.head.vector_count - first.vector_count)
         part = self.bank.workload.sample_part(20)
         verdict = self.station.submit(inspect_part, part).result()
@@ -302,6 +307,8 @@ def parse_options():
     parser.add_argument("--outage-seconds", type=float, default=600.0)
     parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
     parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")
+    parser.add_argument("--niceness", type=int, default=0, help="-20 shields from other jobs")
+    parser.add_argument("--trace-path", type=Path, help="gets each part of the updates")
     parser.add_argument("--plant-node", action="store_true", help="it relays the versions")
     parser.add_argument("--bank-directory", type=Path, help="keeps the built bank for later runs")
     return parser.parse_args()

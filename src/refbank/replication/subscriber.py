@@ -60,6 +60,10 @@ def find_predecessor(candidates: Iterable[OpenShard], layout: ShardLayout) -> Op
     )
 
 
+def _drop_rows(shards: Mapping[int, OpenShard]) -> dict[int, OpenShard]:
+    return {number: shard.change_residency("codes") for number, shard in shards.items()}
+
+
 class Subscriber:
     """An update is `load_version`, `switch_version` and `save_served_version`.
 
@@ -72,7 +76,7 @@ class Subscriber:
         self.selection_count = 0  # Concurrent increments may be lost.
         self.current: LoadedVersion | None = None
         self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
-        self._load_lock = asyncio.Lock()
+        self._load_lock, self._residency_lock = asyncio.Lock(), asyncio.Lock()
         self._served_path = directory / "served-version"
         self._saved_digest = ""
 
@@ -157,6 +161,8 @@ class Subscriber:
                     run_at_low_priority, functools.partial(open_shard, *arguments)
                 )
                 opened[shard] = await run_with_blobs(call, self._source.fetch_blobs)
+                if previous[shard] is None:
+                    await run_at_low_priority(release_free_memory)
 
         await run_at_low_priority(prepare_reads)
         await gather_or_cancel(open_remaining() for _ in range(thread_count))
@@ -175,11 +181,11 @@ class Subscriber:
         self, loaded: LoadedVersion, replacements: Mapping[int, OpenShard], thread_count: int = 1
     ) -> None:
         """Swap all of `replacements` in at once, with nothing left for a live part to compute."""
-        before = loaded.shards
-        shards = {**before, **replacements}
+        before = set(loaded.shards)
+        shards = {**loaded.shards, **replacements}
         indexes = [shards[shard].index for shard in sorted(shards)]
         await run_at_low_priority(lambda: prepare_indexes(indexes, thread_count=thread_count))
-        released = before.keys() - loaded.shards.keys()
+        released = before - loaded.shards.keys()
         loaded.shards = {shard: shards[shard] for shard in shards.keys() - released}
 
     def get_residency(self) -> Residency | None:
@@ -192,38 +198,44 @@ class Subscriber:
         shards = current.shards.values() if (current := self.current) else ()
         return sum(shard.byte_counts[shard.index.residency] for shard in shards)
 
-    def _find_changing_shard(self, residency: Residency) -> int | None:
-        shards = self.current.shards if self.current else {}
-        return next((s for s in shards if shards[s].index.residency != residency), None)
-
-    async def change_residency(self, residency: Residency, thread_count: int = 1) -> bool:
+    async def change_residency(self, residency: Residency) -> bool:
         """Give one shard of the current version `residency`. Return whether one has changed.
 
-        The other versions first drop its rows, which they could not share with it.
+        No version waits while the rows are read: the result is then extended to the newest ones.
         """
-        if self._find_changing_shard(residency) is None:
-            return False
-        async with self._load_lock:
-            current, shard = self.current, self._find_changing_shard(residency)
-            if current is None or shard is None:
+        async with self._residency_lock:
+            shards = self.current.shards if self.current else {}
+            shard = next((s for s in shards if shards[s].index.residency != residency), None)
+            if shard is None:
                 return False
-            others = [v for v in self._versions.values() if v is not current and shard in v.shards]
-            is_promotion = RANKS[residency] > RANKS[current.shards[shard].index.residency]
-            if is_promotion and any(v.manifest.version > current.manifest.version for v in others):
-                return False  # That version is about to replace this one.
-            for loaded in others:
-                await self._change_shard(loaded, shard, "codes", 1)
-            await self._change_shard(current, shard, residency, thread_count)
+            old = shards[shard]
+            del shards
+            await self._drop_superseded_rows()
+            changed = await run_at_low_priority(functools.partial(old.change_residency, residency))
+            del old
+            async with self._load_lock:
+                for loaded in sorted(self._versions.values(), key=lambda v: v.manifest.version):
+                    if self._is_superseded(loaded) or shard not in loaded.shards:
+                        continue
+                    if changed.layout.is_prefix_of(layout := loaded.shards[shard].layout):
+                        extend = functools.partial(open_shard, self.files, layout, changed)
+                        changed = await run_at_low_priority(extend)
+                        await self._replace_shards(loaded, {shard: changed})
+            await self._drop_superseded_rows()
         await run_at_low_priority(release_free_memory)
         return True
 
-    async def _change_shard(
-        self, loaded: LoadedVersion, shard: int, residency: Residency, thread_count: int
-    ) -> None:
-        if (old := loaded.shards.get(shard)) is not None and old.index.residency != residency:
-            new = await run_at_low_priority(lambda: old.change_residency(residency, thread_count))
-            if shard in loaded.shards:
-                await self._replace_shards(loaded, {shard: new})
+    def _is_superseded(self, loaded: LoadedVersion) -> bool:
+        return self.current is None or loaded.manifest.version < self.current.manifest.version
+
+    async def _drop_superseded_rows(self) -> None:
+        """Older versions cannot share the rows of a shard whose residency changes."""
+        for loaded in filter(self._is_superseded, self.list_versions()):
+            if any(shard.index.residency != "codes" for shard in loaded.shards.values()):
+                async with self._load_lock:
+                    drop = functools.partial(_drop_rows, loaded.shards)
+                    await self._replace_shards(loaded, await run_at_low_priority(drop))
+                    del drop
 
     async def repair_row_files(self) -> None:
         """Fetch each file again in which a read has found damage. Older versions are unloaded."""

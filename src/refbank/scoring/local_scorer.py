@@ -21,6 +21,7 @@ from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.replication.subscriber import Subscriber
 from refbank.replication.threads import create_low_priority_executor
 from refbank.scoring.scorer import check_extractor
+from refbank.scoring.search_timer import SearchTimer
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
 from refbank.vectors import VectorIds, Vectors, convert_to_rows, reshape_to_rows
 
@@ -70,25 +71,22 @@ class PriorityGate:
                 del self._paused_seconds[search]
 
 
-_gate = PriorityGate()
+_gate, _timer = PriorityGate(), SearchTimer()
 _background_executor = create_low_priority_executor("background-search")
 
 
-def _replace_gate() -> None:
-    global _gate
-    _gate = PriorityGate()
+def _replace_gate_and_timer() -> None:
+    global _gate, _timer
+    _gate, _timer = PriorityGate(), SearchTimer()
 
 
-reset_after_forks(_replace_gate)
+reset_after_forks(_replace_gate_and_timer)
 
 
 def _run_search(search: Callable[[], T], cancellation: Cancellation, options: CallOptions) -> T:
     with contextlib.ExitStack() as stack:
         if (timeout_seconds := options.timeout_seconds) is not None:
-            seconds = min(timeout_seconds, threading.TIMEOUT_MAX)
-            timer = threading.Timer(seconds, cancellation.cancel)
-            timer.start()
-            stack.callback(timer.cancel)
+            stack.enter_context(_timer.limit_search(cancellation, timeout_seconds))
         try:
             if options.priority == "live":
                 with _gate.enter_live():

@@ -164,9 +164,9 @@ class StationReplica:
         return scorer if is_own and not self._binding.is_refused else None
 
     def get_status(self) -> ReplicaStatus:
-        status, subscriber = self._status, self._subscriber
-        if (residency := subscriber.get_residency()) != status.residency:
-            status = dataclasses.replace(status, residency=residency)
+        if (residency := self._subscriber.get_residency()) != self._status.residency:
+            self._set_status(residency=residency)
+        status = self._status
         if required := find_required_version(self._retraction_times, read_uptime_seconds()):
             status = dataclasses.replace(status, required_version=required)
         return status if self.get_scorer() else dataclasses.replace(status, version=0)

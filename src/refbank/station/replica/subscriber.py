@@ -255,6 +255,7 @@ class StationSubscriber(Subscriber):
             for digest in bases:
                 await self._base_source.fetch_blobs([digest])
             trigger_failpoint("replica-after-bases")
+            await run_at_low_priority(release_free_memory)
             await self._reserve_memory(manifest, layouts.values())
             spares = await self._open_shards(layouts)
             async with self.update_lock:

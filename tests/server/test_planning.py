@@ -115,8 +115,8 @@ def test_rising_load_only_adds_replicas():
 
 def test_cheap_searches_still_get_replicas_for_their_request_rate():
     hosts, plan = create_hosts(28, 8 * GIB, core_count=64), {}
-    rates = {f"p{index}": 360 / (index + 1) for index in range(30)}
-    demands = [replace(create_demand(n, r / 1000), parts_per_second=r) for n, r in rates.items()]
+    rates = {f"p{index}": 1260 / (index + 1) for index in range(30)}
+    demands = [replace(create_demand(n, r / 3500), parts_per_second=r) for n, r in rates.items()]
     for _ in range(12):
         previous, plan = plan, plan_placement(load_plan(hosts, plan), demands)
     assert plan == previous
@@ -125,7 +125,7 @@ def test_cheap_searches_still_get_replicas_for_their_request_rate():
         for name, assignment in plan.items():
             survivors = assignment.keys() - {lost.member}
             node_rates.update(dict.fromkeys(survivors, rates[name] / len(survivors)))
-        assert max(node_rates.values()) < 120
+        assert max(node_rates.values()) < 420
 
 
 def create_disk_hosts(count, plan=None):

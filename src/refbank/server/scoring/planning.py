@@ -13,8 +13,8 @@ from refbank.server.cluster.peers import rank_members
 Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
-_EVENT_LOOP_SECONDS_PER_PART = 0.0035  # with TLS, on a virtual machine; a node has one event loop
-# Of a node's cores for searches, or of its event loop. The kernel's networking takes about as much
+_GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
+# Of a node's cores for searches, or of its GIL. The kernel's networking takes about as much
 # again, and the failure of a part type's other replica doubles both.
 _MAX_UTILIZATION = 0.2
 _MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
@@ -48,8 +48,8 @@ class Demand:
 
     def compute_utilization(self, host: Host) -> float:
         """Return how busy `host` would be as the only replica."""
-        loop_utilization = self.parts_per_second * _EVENT_LOOP_SECONDS_PER_PART
-        return max(self.core_count / host.core_count, loop_utilization)
+        gil_utilization = self.parts_per_second * _GIL_SECONDS_PER_PART
+        return max(self.core_count / host.core_count, gil_utilization)
 
     @property
     def name(self) -> str:

@@ -61,7 +61,7 @@ async def _read_ids(remote: RemoteBlob, extent: ArrayExtent) -> VectorIds:
 
 
 def _select_local_runs(is_local: NDArray[np.bool_], row_bytes: int) -> NDArray[np.intp]:
-    """Return the ascending (start, stop) of the runs of local rows that repay a round trip."""
+    """Return the ascending (start, stop) of the runs of local rows that amortize a round trip."""
     runs = np.flatnonzero(np.diff(is_local, prepend=False, append=False)).reshape(-1, 2)
     lengths = runs[:, 1] - runs[:, 0]
     longest = np.sort(np.argsort(-lengths)[:_MAX_RUN_COUNT])

@@ -23,7 +23,7 @@ from refbank.station.contributions.retractions import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 
 _POLL_SECONDS = 10.0
-_REPLICA_SILENCE_SECONDS = 30.0  # A replica's long polls make others unnecessary.
+_REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessary.
 # A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
 _CHECK_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS = 2.0
@@ -151,7 +151,7 @@ class HeadTracker:
         if (item := self._replica_head) is not None:
             statement = read_statement(item[1])
             is_own = get_cluster_id(statement.cluster) == get_cluster_id(self._binding.identity)
-            is_recent = time.monotonic() - item[0] < _REPLICA_SILENCE_SECONDS
+            is_recent = time.monotonic() - item[0] < _REPLICA_TIMEOUT_SECONDS
             if is_own and is_recent and statement.version >= min_version:
                 return item[1]
         try:

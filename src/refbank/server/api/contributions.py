@@ -180,8 +180,8 @@ class ContributionApi:
 
     async def _authorize_station_retraction(self, station_id: str, receipt: Receipt) -> None:
         """Permit a station only to repeat a retraction that a restore or a recovery has lost."""
-        seen = await self._node.coordinator.transact(reads=[keys.FIRST_VERSION])
-        restored_at = decode_first_version(seen.records) / 1000  # Unix milliseconds, or 1
+        snapshot = await self._node.coordinator.transact(reads=[keys.FIRST_VERSION])
+        restored_at = decode_first_version(snapshot.records) / 1000  # Unix milliseconds, or 1
         if receipt.station_id != station_id or receipt.acknowledged_at > restored_at:
             raise AuthenticationError(
                 f"station {station_id!r} may retract only its own contributions that were "

@@ -20,19 +20,19 @@ async def read_station_changes(
     sequence_prefix = keys.format_sequence_key(name, station_id, 0).removesuffix("0")
     retraction_prefix = keys.format_retraction_key(name, "")
     prefixes = [sequence_prefix, retraction_prefix, keys.format_withdrawal_prefix(name)]
-    seen = await coordinator.transact(reads=[keys.HEADS + name, *prefixes])
-    await archive.catch_up(decode_head(seen.records, name))
+    snapshot = await coordinator.transact(reads=[keys.HEADS + name, *prefixes])
+    await archive.catch_up(decode_head(snapshot.records, name))
     records: dict[str, ContributionRecord] = {}
-    tail = Tail.decode(seen.records, name)
+    tail = Tail.decode(snapshot.records, name)
     retractions = {item.contribution_id: item for item in tail.retractions}
     changed_ids = [*retractions, *(item.contribution_id for item in tail.withdrawals)]
-    for key, stored in seen.records.items():
+    for key, stored in snapshot.records.items():
         if key.startswith(sequence_prefix):
             entry = msgspec.json.decode(stored.value, type=Contribution)
             records[entry.receipt.contribution_id] = ContributionRecord(
                 receipt=entry.receipt, residual_radius=entry.residual_radius
             )
-    # The history may be ahead of `seen`, and its records are then the newer ones.
+    # The history may be ahead of `snapshot`, and its records are then the newer ones.
     for record in await archive.fetcher.read_locally(
         archive.store.history.list_station_changes, station_id, after_version, changed_ids
     ):

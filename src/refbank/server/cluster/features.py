@@ -28,11 +28,11 @@ class FeatureLevel:
     async def record_level(self) -> None:
         """Raise the stored level once each member has been seen with this release."""
         if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
-            seen = await self._coordinator.transact(reads=[keys.CATALOG])
-            self._catalog.apply_snapshot(seen.records)
+            snapshot = await self._coordinator.transact(reads=[keys.CATALOG])
+            self._catalog.apply_snapshot(snapshot.records)
             if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
                 await self._coordinator.write_catalog(
-                    {key: seen.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},
+                    {key: snapshot.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},
                     {keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL},
                 )
 

@@ -61,9 +61,9 @@ logger = logging.getLogger(__name__)
 
 
 class _UnknownContributionError(NotFoundError):
-    def __init__(self, message: str, seen: TransactionResult) -> None:
+    def __init__(self, message: str, snapshot: TransactionResult) -> None:
         super().__init__(message)
-        self.seen = seen
+        self.snapshot = snapshot
 
 
 def _list_tail_keys(upload: Upload) -> list[str]:
@@ -102,15 +102,15 @@ class Ingest:
 
     async def append_to_tail(
         self,
-        seen: TransactionResult,
+        snapshot: TransactionResult,
         puts: Mapping[str, bytes],
         checked_keys: Sequence[str] = (),
         deletes: Sequence[str] = (),
         overwrites: Mapping[str, bytes] | None = None,
     ) -> bool:
-        """Write the absent keys `puts` if the head and `checked_keys` are still as in `seen`."""
+        """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`."""
         conditions = dict.fromkeys([*puts, self._hold_key, self._rollback_key], 0)
-        conditions |= {key: seen.get_revision(key) for key in (self._head_key, *checked_keys)}
+        conditions |= {key: snapshot.get_revision(key) for key in (self._head_key, *checked_keys)}
         result = await self._coordinator.transact(
             conditions=conditions,
             puts={**puts, **(overwrites or {}), keys.PENDING + self._name: b"1"},
@@ -119,11 +119,11 @@ class Ingest:
         )
         refuse_after_rollback(result.records, self._name)
         if self._hold_key in result.records:
-            await self._wait_until_released(seen)
+            await self._wait_until_released(snapshot)
         return result.succeeded
 
-    async def _wait_until_released(self, seen: TransactionResult) -> None:
-        head = decode_head(seen.records, self._name)
+    async def _wait_until_released(self, snapshot: TransactionResult) -> None:
+        head = decode_head(snapshot.records, self._name)
         deadline = time.monotonic() + _HOLD_WAIT_SECONDS
         while time.monotonic() < deadline:
             await self._archive.version_changed.wait_until(
@@ -137,36 +137,38 @@ class Ingest:
                 return
         raise OverloadedError(f"part_type={self._name!r} is committing a version; retry shortly")
 
-    async def replicate_tail_entry(self, seen: TransactionResult, *tail_keys: str) -> None:
+    async def replicate_tail_entry(self, snapshot: TransactionResult, *tail_keys: str) -> None:
         """Finish the write of unpublished entries, whose first writer may have crashed."""
-        if records := [seen.records[key] for key in tail_keys if key in seen.records]:
+        if records := [snapshot.records[key] for key in tail_keys if key in snapshot.records]:
             await self._archive.replicate_entries([ENTRY_DECODER.decode(r.value) for r in records])
 
     # Uploads
 
-    async def _find_known_uploads(self, seen: TransactionResult, upload: Upload) -> KnownUploads:
+    async def _find_known_uploads(
+        self, snapshot: TransactionResult, upload: Upload
+    ) -> KnownUploads:
         published = await self._archive.fetcher.read_locally(
             self._history.find_duplicate, upload.station_id, upload.sequence, upload.digest
         )
         unpublished = [
-            msgspec.json.decode(seen.records[key].value, type=Contribution)
+            msgspec.json.decode(snapshot.records[key].value, type=Contribution)
             for key in _list_tail_keys(upload)
-            if key in seen.records
+            if key in snapshot.records
         ]
-        entry = held_uploads.find_review_entry(seen.records, self._name, upload.contribution_id)
-        reservation = seen.records.get(
+        entry = held_uploads.find_review_entry(snapshot.records, self._name, upload.contribution_id)
+        reservation = snapshot.records.get(
             keys.format_reservation_key(self._name, upload.station_id, upload.sequence)
         )
         return KnownUploads(
             receipts=[item.receipt for item in published] + [item.receipt for item in unpublished],
             review=entry.review if entry else None,
             reserving_id=reservation.value.decode() if reservation else None,
-            oldest_held_id=await self.held_writer.find_oldest_held_id(seen, upload.station_id),
+            oldest_held_id=await self.held_writer.find_oldest_held_id(snapshot, upload.station_id),
         )
 
-    async def _replicate_blob(self, seen: TransactionResult, blob: str) -> list[str]:
+    async def _replicate_blob(self, snapshot: TransactionResult, blob: str) -> list[str]:
         trigger_failpoint("ingest-after-local-write")
-        head = decode_head(seen.records, self._name)
+        head = decode_head(snapshot.records, self._name)
         reset_keys = await self._archive.replicate_blobs(
             [blob], head.version if head else 0, wait_for_all=False
         )
@@ -174,11 +176,11 @@ class Ingest:
         return reset_keys
 
     async def _acknowledge_upload(
-        self, seen: TransactionResult, upload: Upload, blob: str
+        self, snapshot: TransactionResult, upload: Upload, blob: str
     ) -> Receipt | None:
-        """Append the upload to the tail, and end its review. Return None if `seen` is outdated."""
-        reset_keys = await self._replicate_blob(seen, blob)
-        held = held_uploads.find_review_entry(seen.records, self._name, upload.contribution_id)
+        """Append the upload to the tail, and end its review. None if `snapshot` is outdated."""
+        reset_keys = await self._replicate_blob(snapshot, blob)
+        held = held_uploads.find_review_entry(snapshot.records, self._name, upload.contribution_id)
         receipt = Receipt(
             contribution_id=upload.contribution_id,
             part_type=self._name,
@@ -191,9 +193,9 @@ class Ingest:
             signature=upload.signature or self._signer.sign_contribution(upload.contribution_id),
         )
         entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
-        retraction = find_unmatched_retraction(seen.records, self._name, upload.contribution_id)
+        retraction = find_unmatched_retraction(snapshot.records, self._name, upload.contribution_id)
         withdrawals = held_uploads.decode_deferred_withdrawals(
-            seen.records, self._name, upload.contribution_id
+            snapshot.records, self._name, upload.contribution_id
         )
         # In this order, no node keeps a copy of the contribution alone.
         entries: list[Entry] = [*filter(None, [retraction]), *withdrawals, entry]
@@ -202,7 +204,7 @@ class Ingest:
         if withdrawals:
             deletes.append(keys.format_deferred_withdrawals_key(self._name, upload.contribution_id))
         if not await self.append_to_tail(
-            seen,
+            snapshot,
             {k: msgspec.json.encode(e) for e in entries for k in format_entry_keys(self._name, e)},
             [*reset_keys, unmatched_key, *_list_review_keys(upload)],
             deletes,
@@ -223,23 +225,25 @@ class Ingest:
         unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
         retraction_key = keys.format_retraction_key(self._name, upload.contribution_id)
         while True:
-            seen = await self.read_ledger([*upload_keys, unmatched_key, retraction_key])
-            refuse_after_rollback(seen.records, self._name)
-            known = await self._find_known_uploads(seen, upload)
-            if unmatched_key in seen.records:  # Its vectors enter no version, so nothing holds it.
+            snapshot = await self.read_ledger([*upload_keys, unmatched_key, retraction_key])
+            refuse_after_rollback(snapshot.records, self._name)
+            known = await self._find_known_uploads(snapshot, upload)
+            if (
+                unmatched_key in snapshot.records
+            ):  # Its vectors enter no version, so nothing holds it.
                 known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screening = Screening(await archive.screen.find_hold_reason(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
-                await self.replicate_tail_entry(seen, retraction_key, entry_key)
+                await self.replicate_tail_entry(snapshot, retraction_key, entry_key)
                 return decision
             if decision is Step.HOLD:
                 assert screening is not None
                 reason = get_hold_reason(known, screening)
                 assert reason is not None
-                await self.held_writer.hold_upload(seen, upload_keys, upload, vectors, reason)
+                await self.held_writer.hold_upload(snapshot, upload_keys, upload, vectors, reason)
                 continue
             if blob is None:
                 await self._backlog.admit_upload(
@@ -249,7 +253,7 @@ class Ingest:
                 blob = await asyncio.to_thread(
                     archive.store.write_contribution, vectors, upload.origins
                 )
-            if receipt := await self._acknowledge_upload(seen, upload, blob):
+            if receipt := await self._acknowledge_upload(snapshot, upload, blob):
                 return receipt
 
     async def submit_contribution(
@@ -285,19 +289,19 @@ class Ingest:
     # Lookups and retractions
 
     async def find_record(
-        self, seen: TransactionResult, contribution_id: str
+        self, snapshot: TransactionResult, contribution_id: str
     ) -> ContributionRecord | None:
-        """`seen` must cover the contribution's tail keys."""
+        """`snapshot` must cover the contribution's tail keys."""
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         record = await self._archive.fetcher.read_locally(
             self._history.get_contribution, contribution_id
         )
-        if record is None and entry_key in seen.records:
-            entry = msgspec.json.decode(seen.records[entry_key].value, type=Contribution)
+        if record is None and entry_key in snapshot.records:
+            entry = msgspec.json.decode(snapshot.records[entry_key].value, type=Contribution)
             record = ContributionRecord(
                 receipt=entry.receipt, residual_radius=entry.residual_radius
             )
-        own_records = {k: r for k, r in seen.records.items() if f"/{contribution_id}" in k}
+        own_records = {k: r for k, r in snapshot.records.items() if f"/{contribution_id}" in k}
         tail = Tail.decode(own_records, self._name)
         retraction = next(
             (r for r in tail.retractions if r.contribution_id == contribution_id), None
@@ -320,35 +324,37 @@ class Ingest:
             retraction_key,
             keys.format_withdrawal_prefix(self._name, contribution_id),
         ]
-        seen = await self.read_ledger([*tail_keys, unmatched_key, keys.FIRST_VERSION, *review_keys])
-        record = await self.find_record(seen, contribution_id)
-        held = held_uploads.find_review_entry(seen.records, self._name, contribution_id)
+        snapshot = await self.read_ledger(
+            [*tail_keys, unmatched_key, keys.FIRST_VERSION, *review_keys]
+        )
+        record = await self.find_record(snapshot, contribution_id)
+        held = held_uploads.find_review_entry(snapshot.records, self._name, contribution_id)
         if record is None and held is None:
             message = f"part_type={self._name!r} has no contribution_id={contribution_id!r}"
-            if unmatched_key in seen.records:
+            if unmatched_key in snapshot.records:
                 message += "; its retraction is unmatched, and applies if it is resent"
-            raise _UnknownContributionError(message, seen)
-        return record, held, seen
+            raise _UnknownContributionError(message, snapshot)
+        return record, held, snapshot
 
     async def _read_record(
         self, contribution_id: str
     ) -> tuple[ContributionRecord, TransactionResult]:
-        record, held, seen = await self.read_state(contribution_id)
+        record, held, snapshot = await self.read_state(contribution_id)
         if record is None:
             assert held is not None
             raise create_review_error(held.review)
-        return record, seen
+        return record, snapshot
 
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
         return (await self._read_record(contribution_id))[0]
 
     async def _record_unmatched(
-        self, seen: TransactionResult, retraction: Retraction
+        self, snapshot: TransactionResult, retraction: Retraction
     ) -> UnmatchedRetraction | None:
-        """Return None if `seen` is outdated, since the contribution may have arrived."""
+        """Return None if `snapshot` is outdated, since the contribution may have arrived."""
         name, contribution_id = self._name, retraction.contribution_id
-        refuse_after_rollback(seen.records, name)
-        if (recorded := find_unmatched_retraction(seen.records, name, contribution_id)) is None:
+        refuse_after_rollback(snapshot.records, name)
+        if (recorded := find_unmatched_retraction(snapshot.records, name, contribution_id)) is None:
             key = keys.format_unmatched_key(name, contribution_id)
             checked_keys = [
                 key,
@@ -357,7 +363,7 @@ class Ingest:
                 *held_uploads.list_review_keys(name, contribution_id),
             ]
             result = await self._coordinator.write_catalog(
-                {k: seen.get_revision(k) for k in checked_keys},
+                {k: snapshot.get_revision(k) for k in checked_keys},
                 {key: msgspec.json.encode(retraction)},
             )
             if not result.succeeded:
@@ -369,13 +375,13 @@ class Ingest:
 
     async def list_unmatched_retractions(self) -> list[UnmatchedRetraction]:
         prefixes = [keys.format_unmatched_key(self._name, ""), keys.format_entry_prefix(self._name)]
-        seen = await self.read_ledger(prefixes)
+        snapshot = await self.read_ledger(prefixes)
         return await self._archive.fetcher.read_locally(
             lambda: [
                 UnmatchedRetraction(part_type=self._name, retraction=item, state="unmatched")
-                for item in decode_unmatched_retractions(seen.records, self._name)
+                for item in decode_unmatched_retractions(snapshot.records, self._name)
                 if keys.format_contribution_key(self._name, item.contribution_id)
-                not in seen.records
+                not in snapshot.records
                 and self._history.get_contribution(item.contribution_id) is None
             ]
         )
@@ -387,17 +393,17 @@ class Ingest:
         key = keys.format_retraction_key(self._name, retraction.contribution_id)
         while True:
             try:
-                record, seen = await self._read_record(retraction.contribution_id)
+                record, snapshot = await self._read_record(retraction.contribution_id)
             except _UnknownContributionError as error:
-                if not may_be_resent(error.seen.records, retraction.contribution_id):
+                if not may_be_resent(error.snapshot.records, retraction.contribution_id):
                     raise
-                if unmatched := await self._record_unmatched(error.seen, retraction):
+                if unmatched := await self._record_unmatched(error.snapshot, retraction):
                     return unmatched
                 continue
             if record.retraction is not None:
-                await self.replicate_tail_entry(seen, key)
+                await self.replicate_tail_entry(snapshot, key)
                 return record
-            if await self.append_to_tail(seen, {key: msgspec.json.encode(retraction)}):
+            if await self.append_to_tail(snapshot, {key: msgspec.json.encode(retraction)}):
                 await self._archive.replicate_entries([retraction])
                 logger.info("recorded a retraction", extra={"fields": retraction})
                 return msgspec.structs.replace(record, retraction=retraction)

@@ -209,8 +209,8 @@ class Orphans:
             retraction_key,
             keys.format_withdrawal_prefix(name, contribution_id),
         ]
-        seen = await ingest.read_ledger([*tail_keys, unmatched_key, *sequence_keys])
-        record = await ingest.find_record(seen, contribution_id)
+        snapshot = await ingest.read_ledger([*tail_keys, unmatched_key, *sequence_keys])
+        record = await ingest.find_record(snapshot, contribution_id)
         entries: list[Entry] = []
         reset_keys: list[str] = []
         if record is None:
@@ -221,7 +221,7 @@ class Orphans:
                 [item.contribution.blob], archive.version, wait_for_all=False
             )
         is_retracted = record is not None and record.retraction is not None
-        unmatched = find_unmatched_retraction(seen.records, name, contribution_id)
+        unmatched = find_unmatched_retraction(snapshot.records, name, contribution_id)
         if (retraction := item.retraction or unmatched) is not None and not is_retracted:
             entries.insert(0, retraction)
         recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
@@ -233,9 +233,9 @@ class Orphans:
             key: msgspec.json.encode(entry)
             for entry in entries
             for key in format_entry_keys(name, entry)
-            if key not in seen.records
+            if key not in snapshot.records
         }
-        if not await ingest.append_to_tail(seen, puts, [*reset_keys, unmatched_key]):
+        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, unmatched_key]):
             return False
         await archive.replicate_entries(entries)
         logger.info("restored an orphan", extra={"fields": item.create_message()})

@@ -99,14 +99,16 @@ class Rollbacks:
             return HeadCheck(outcome="present")
         key = keys.ROLLBACKS + name
         while True:
-            seen = await coordinator.transact(reads=[keys.HEADS + name, keys.FIRST_VERSION, key])
-            head = decode_head(seen.records, name)
+            snapshot = await coordinator.transact(
+                reads=[keys.HEADS + name, keys.FIRST_VERSION, key]
+            )
+            head = decode_head(snapshot.records, name)
             if _has_version(await self._open_archive(name, head), head, statement):
                 return HeadCheck(outcome="present")
-            first_version = decode_first_version(seen.records)
+            first_version = decode_first_version(snapshot.records)
             if statement.version < first_version:  # A recovery has given it up.
                 return HeadCheck(outcome="obsolete")
-            rollback = _decode_rollback(seen.records, name)
+            rollback = _decode_rollback(snapshot.records, name)
             if rollback is not None and rollback.version >= statement.version:
                 return HeadCheck(outcome="lost", message=describe_rollback(name, rollback))
             rollback = Rollback(
@@ -117,6 +119,6 @@ class Rollbacks:
             )
             logger.error("%s", describe_rollback(name, rollback))
             await coordinator.write_catalog(
-                {k: seen.get_revision(k) for k in (key, keys.FIRST_VERSION)},
+                {k: snapshot.get_revision(k) for k in (key, keys.FIRST_VERSION)},
                 {key: msgspec.json.encode(rollback)},
             )

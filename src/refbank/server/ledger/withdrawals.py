@@ -75,11 +75,11 @@ class Withdrawals:
         approval = msgspec.convert(origin, Approval, from_attributes=True)
         age_seconds = max(origins.sent_at - (approval.approved_at or 0.0), 0.0)
         since = receipt.acknowledged_at - age_seconds - _CLOCK_MARGIN_SECONDS
-        seen = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
+        snapshot = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
         rows = await self._archive.fetcher.read_locally(
             self._find_published_rows, receipt.station_id, since, approval
         )
-        for entry in Tail.decode(seen.records, self._name).contributions:
+        for entry in Tail.decode(snapshot.records, self._name).contributions:
             if entry.receipt.station_id == receipt.station_id:
                 pending = await self._read_origins(entry.blob)
                 rows[entry.receipt.contribution_id] = pending.list_rows(approval) if pending else []
@@ -120,20 +120,20 @@ class Withdrawals:
     async def _plan_withdrawal(
         self,
         plan: _Plan,
-        seen: TransactionResult,
+        snapshot: TransactionResult,
         selection: RowSelection,
         request: WithdrawalRequest,
         credential: Credential,
     ) -> None:
         name, contribution_id = self._name, selection.contribution_id
-        record = await self._ingest.find_record(seen, contribution_id)
-        held = held_uploads.find_review_entry(seen.records, name, contribution_id)
+        record = await self._ingest.find_record(snapshot, contribution_id)
+        held = held_uploads.find_review_entry(snapshot.records, name, contribution_id)
         if record is not None and record.first_vector_id is not None:
             blob = self._history.get_blob(record.first_vector_id)
             station_id, row_count = record.receipt.station_id, record.receipt.row_count
         elif record is not None:
             key = keys.format_contribution_key(name, contribution_id)
-            blob = msgspec.json.decode(seen.records[key].value, type=Contribution).blob
+            blob = msgspec.json.decode(snapshot.records[key].value, type=Contribution).blob
             station_id, row_count = record.receipt.station_id, record.receipt.row_count
         elif held is not None:
             station_id, row_count, blob = held.review.station_id, held.review.row_count, held.blob
@@ -158,20 +158,20 @@ class Withdrawals:
             withdrawn_at=time.time(),
         )
         if record is None:
-            self._defer_withdrawal(plan, seen, withdrawal)
+            self._defer_withdrawal(plan, snapshot, withdrawal)
             return
         plan.result.contribution_ids.append(contribution_id)
         (key,) = format_entry_keys(name, withdrawal)
         if all(other.withdrawal_id != withdrawal.withdrawal_id for other in record.withdrawals):
             plan.appended.append(withdrawal)
-        elif key in seen.records:
-            plan.recorded.append(msgspec.json.decode(seen.records[key].value, type=Withdrawal))
+        elif key in snapshot.records:
+            plan.recorded.append(msgspec.json.decode(snapshot.records[key].value, type=Withdrawal))
 
-    def _defer_withdrawal(self, plan: _Plan, seen: TransactionResult, item: Withdrawal) -> None:
+    def _defer_withdrawal(self, plan: _Plan, snapshot: TransactionResult, item: Withdrawal) -> None:
         """The approval of the held upload appends the withdrawal in the same transaction."""
         name, contribution_id = self._name, item.contribution_id
         key = keys.format_deferred_withdrawals_key(name, contribution_id)
-        earlier = held_uploads.decode_deferred_withdrawals(seen.records, name, contribution_id)
+        earlier = held_uploads.decode_deferred_withdrawals(snapshot.records, name, contribution_id)
         if all(other.withdrawal_id != item.withdrawal_id for other in earlier):
             deferred = [*earlier, item]
             if len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT or _is_too_large(deferred):
@@ -192,15 +192,15 @@ class Withdrawals:
         if len(set(identifiers)) < len(identifiers):
             raise InvalidInputError("contributions names a contribution_id twice")
         while True:
-            seen, plan = await self._ingest.read_ledger(self._list_prefixes()), _Plan()
+            snapshot, plan = await self._ingest.read_ledger(self._list_prefixes()), _Plan()
             for selection in request.contributions:
-                await self._plan_withdrawal(plan, seen, selection, request, credential)
+                await self._plan_withdrawal(plan, snapshot, selection, request, credential)
             if _is_too_large(plan.appended):
                 raise InvalidInputError(
                     f"the request withdraws over {MAX_WITHDRAWN_ROW_COUNT} rows, which is the "
                     "limit; retract the contributions instead"
                 )
-            if await self._write_plan(seen, plan):
+            if await self._write_plan(snapshot, plan):
                 if entries := [*plan.appended, *plan.recorded]:
                     await self._archive.replicate_entries(entries)
                 return plan.result
@@ -212,16 +212,16 @@ class Withdrawals:
             keys.format_deferred_withdrawals_key(self._name, ""),
         ]
 
-    async def _write_plan(self, seen: TransactionResult, plan: _Plan) -> bool:
-        """Return False if the ledger has changed since `seen`."""
+    async def _write_plan(self, snapshot: TransactionResult, plan: _Plan) -> bool:
+        """Return False if the ledger has changed since `snapshot`."""
         for key, value in plan.deferred.items():
             held_key = keys.format_held_prefix(self._name) + key.rpartition("/")[2]
-            conditions = {k: seen.get_revision(k) for k in (key, held_key)}
+            conditions = {k: snapshot.get_revision(k) for k in (key, held_key)}
             result = await self._coordinator.transact(conditions=conditions, puts={key: value})
             if not result.succeeded:
                 return False
         puts = {format_entry_keys(self._name, w)[0]: msgspec.json.encode(w) for w in plan.appended}
-        if puts and not await self._ingest.append_to_tail(seen, puts):
+        if puts and not await self._ingest.append_to_tail(snapshot, puts):
             return False
         for item in plan.appended:
             fields = msgspec.structs.replace(item, row_indices=item.row_indices[:100])

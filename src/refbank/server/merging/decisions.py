@@ -147,17 +147,17 @@ def compute_slowdown(previous: float, elapsed_seconds: float, estimated_seconds:
 
 
 def create_commit_transaction(
-    part_type: str, head: Head, token: bytes, seen: TransactionResult, reset_keys: Sequence[str]
+    part_type: str, head: Head, token: bytes, snapshot: TransactionResult, reset_keys: Sequence[str]
 ) -> Transaction:
-    """Swap the head and delete the tail, unless anything has changed since the read `seen`.
+    """Swap the head and delete the tail, unless anything has changed since the read `snapshot`.
 
-    The draft lists the tail of `seen`, and each append rewrites the pending key. `reset_keys` are
-    those of the majority that stored the draft. If the draft defers retractions, all of the tail's
+    The draft lists the tail of `snapshot`, and each append rewrites the pending key. `reset_keys`
+    are those of the majority that stored the draft. If the draft defers retractions, all of the tail's
     retractions stay, since a transaction cannot name thousands; the next merge skips those applied.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
     lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type
-    revisions = {key: seen.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
+    revisions = {key: snapshot.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
     if head.deferred_retraction_count:
         tail_keys = keys.list_prefixes_except_retractions(part_type)

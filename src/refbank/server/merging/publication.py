@@ -99,11 +99,11 @@ class Publication:
     async def publish_version(self) -> None:
         """Commit one version that lists every contribution acknowledged before the commit."""
         started_at = time.monotonic()
-        seen = await self._read_tail(hold=False)
-        if self._pending_key not in seen.records:
+        snapshot = await self._read_tail(hold=False)
+        if self._pending_key not in snapshot.records:
             return
-        self._head = decode_head(seen.records, self._name)
-        first_version = max(decode_first_version(seen.records), self._part_type.first_version)
+        self._head = decode_head(snapshot.records, self._name)
+        first_version = max(decode_first_version(snapshot.records), self._part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
         await self._archive.catch_up(self._head)
@@ -111,10 +111,10 @@ class Publication:
         self.compaction = self._archive.compaction.get_stored(self._draft)
         progress = decisions.Progress(started_at, started_at)
         while True:
-            # The commit is conditional on `seen`, whereas the catalog may lack a new capacity.
-            self._part_type = decode_part_type(seen.records, self._name) or self._part_type
+            # The commit is conditional on `snapshot`, whereas the catalog may lack a new capacity.
+            self._part_type = decode_part_type(snapshot.records, self._name) or self._part_type
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
-            draft = await self._run_round(Tail.decode(seen.records, self._name), progress)
+            draft = await self._run_round(Tail.decode(snapshot.records, self._name), progress)
             if draft is None:
                 self._log_step("cancelled a merge of retracted contributions")
                 progress = replace(progress, restart_count=progress.restart_count + 1)
@@ -125,15 +125,15 @@ class Publication:
                 if decisions.should_distribute(draft.row_count, unmerged.row_count):
                     reset_keys = await self._distribute_draft(draft)
                     elapsed_seconds = time.monotonic() - started_at
-                    if await self._commit_draft(draft, seen, reset_keys, elapsed_seconds):
+                    if await self._commit_draft(draft, snapshot, reset_keys, elapsed_seconds):
                         return
                     unmerged = await self._read_unmerged()
                 progress = replace(progress, round_count=progress.round_count + 1)
                 station_seconds = self._estimate_largest_station(unmerged)
                 hold = decisions.should_hold(progress, station_seconds, time.monotonic())
-            seen = await self._read_tail(hold=hold)
+            snapshot = await self._read_tail(hold=hold)
             trigger_failpoint("publish-before-retry")
-            if decode_head(seen.records, self._name) != self._head:
+            if decode_head(snapshot.records, self._name) != self._head:
                 raise LeaseLostError(f"the head of part_type={self._name!r} changed in the merge")
 
     async def _read_unmerged(self) -> Tail:
@@ -310,7 +310,7 @@ class Publication:
     async def _commit_draft(
         self,
         draft: Manifest,
-        seen: TransactionResult,
+        snapshot: TransactionResult,
         reset_keys: list[str],
         elapsed_seconds: float,
     ) -> bool:
@@ -329,7 +329,7 @@ class Publication:
             deferred_retraction_count=self._budget.deferred_count,
         )
         transaction = decisions.create_commit_transaction(
-            self._name, head, self._lease.token, seen, reset_keys
+            self._name, head, self._lease.token, snapshot, reset_keys
         )
         replicas = self._services.placement.get_replicas(self._name)
         self.is_committing = True

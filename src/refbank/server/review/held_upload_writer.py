@@ -37,9 +37,9 @@ class HeldUploadWriter:
         self._archive, self._coordinator, self._name = archive, coordinator, archive.name
         self._replicate_blob = replicate_blob
 
-    async def find_oldest_held_id(self, seen: TransactionResult, station_id: str) -> str | None:
-        """Return the ID of the station's oldest held upload. `seen` must include its quota key."""
-        if keys.format_quota_key(self._name, station_id) not in seen.records:
+    async def find_oldest_held_id(self, snapshot: TransactionResult, station_id: str) -> str | None:
+        """Return the station's oldest held upload's ID. `snapshot` must include its quota key."""
+        if keys.format_quota_key(self._name, station_id) not in snapshot.records:
             return None
         result = await self._coordinator.transact(reads=[keys.format_held_prefix(self._name)])
         held = (e.review for e in held_uploads.decode_held_entries(result.records, self._name))
@@ -47,13 +47,13 @@ class HeldUploadWriter:
 
     async def hold_upload(
         self,
-        seen: TransactionResult,
+        snapshot: TransactionResult,
         checked_keys: Sequence[str],
         upload: Upload,
         vectors: Vectors,
         reason: str,
     ) -> None:
-        """Store the upload if the head and `checked_keys` are still as in `seen`.
+        """Store the upload if the head and `checked_keys` are still as in `snapshot`.
 
         Raises ReviewQuotaError.
         """
@@ -83,11 +83,11 @@ class HeldUploadWriter:
         blob = await asyncio.to_thread(
             held_uploads.write_held_blob, blobs, upload.contribution_id, vectors, upload.origins
         )
-        reset_keys = await self._replicate_blob(seen, blob)
+        reset_keys = await self._replicate_blob(snapshot, blob)
         checked_keys = [keys.HEADS + self._name, *checked_keys, *reset_keys]
         held_key, reservation_key = held_uploads.list_held_keys(review)
         result = await self._coordinator.transact(
-            conditions={key: seen.get_revision(key) for key in checked_keys}
+            conditions={key: snapshot.get_revision(key) for key in checked_keys}
             | {quota_key: usage.get_revision(quota_key)},
             puts={
                 held_key: msgspec.json.encode(HeldEntry(review=review, blob=blob)),

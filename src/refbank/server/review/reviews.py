@@ -48,19 +48,19 @@ class Reviews:
         A recovery from an old store, or a node without screening, leaves such a record.
         """
         prefixes = [keys.format_held_prefix(self._name), keys.format_entry_prefix(self._name)]
-        seen, history = await self._ingest.read_ledger(prefixes), self._archive.store.history
-        entries = held_uploads.decode_held_entries(seen.records, self._name)
+        snapshot, history = await self._ingest.read_ledger(prefixes), self._archive.store.history
+        entries = held_uploads.decode_held_entries(snapshot.records, self._name)
         acknowledged_ids = await self._archive.fetcher.read_locally(
             lambda: {
                 identifier
                 for identifier in (entry.review.contribution_id for entry in entries)
-                if keys.format_contribution_key(self._name, identifier) in seen.records
+                if keys.format_contribution_key(self._name, identifier) in snapshot.records
                 or history.get_contribution(identifier) is not None
             }
         )
         for entry in entries:
             if entry.review.contribution_id in acknowledged_ids:
-                await self._forget_upload(seen, entry)
+                await self._forget_upload(snapshot, entry)
         return await self._add_recent_uploads(
             [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
         )
@@ -68,8 +68,8 @@ class Reviews:
     async def _add_recent_uploads(self, reviews: list[HeldContribution]) -> list[HeldContribution]:
         if not reviews:
             return []
-        seen = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
-        tail = Tail.decode(seen.records, self._name)
+        snapshot = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
+        tail = Tail.decode(snapshot.records, self._name)
         records = await self._archive.fetcher.read_locally(
             self._archive.store.history.list_recent_contributions,
             {review.station_id for review in reviews},
@@ -77,7 +77,7 @@ class Reviews:
         )
         retracted_ids = tail.retracted_ids
         retracted_ids |= {record.receipt.contribution_id for record in records if record.retraction}
-        # The history may be ahead of `seen`, and then lists entries of `tail` too.
+        # The history may be ahead of `snapshot`, and then lists entries of `tail` too.
         receipts = [record.receipt for record in records] + [c.receipt for c in tail.contributions]
         receipts_by_station = defaultdict(list)
         for receipt in dict.fromkeys(receipts):
@@ -100,11 +100,11 @@ class Reviews:
             for entry in tail.contributions
         ]
 
-    async def _forget_upload(self, seen: TransactionResult, held: HeldEntry) -> bool:
-        """Make the upload unknown again, if it is still held as in `seen`."""
+    async def _forget_upload(self, snapshot: TransactionResult, held: HeldEntry) -> bool:
+        """Make the upload unknown again, if it is still held as in `snapshot`."""
         held_keys = held_uploads.list_held_keys(held.review)
         result = await self._coordinator.transact(
-            conditions={held_keys[0]: seen.get_revision(held_keys[0])}, deletes=held_keys
+            conditions={held_keys[0]: snapshot.get_revision(held_keys[0])}, deletes=held_keys
         )
         if result.succeeded:
             await self._ingest.held_writer.delete_held_blob(held)
@@ -113,22 +113,22 @@ class Reviews:
     async def _read_decision(
         self, contribution_id: str
     ) -> tuple[Receipt | HeldEntry, TransactionResult]:
-        record, held, seen = await self._ingest.read_state(contribution_id)
+        record, held, snapshot = await self._ingest.read_state(contribution_id)
         if record is None:
             assert held is not None
-            return held, seen
+            return held, snapshot
         if held is not None and held.review.rejection is None:
-            await self._forget_upload(seen, held)
-        return record.receipt, seen
+            await self._forget_upload(snapshot, held)
+        return record.receipt, snapshot
 
     async def approve_contribution(self, contribution_id: str, approved_by: str) -> Receipt:
         """Acknowledge a held upload like any other, or return its receipt if it has one."""
         archive = self._archive
         while True:
-            state, seen = await self._read_decision(contribution_id)
+            state, snapshot = await self._read_decision(contribution_id)
             if isinstance(state, Receipt):
                 entry_key = keys.format_contribution_key(self._name, contribution_id)
-                await self._ingest.replicate_tail_entry(seen, entry_key)
+                await self._ingest.replicate_tail_entry(snapshot, entry_key)
                 return state
             review = state.review
             if review.rejection is not None:
@@ -159,13 +159,13 @@ class Reviews:
                     raise
                 if self._coordinator.peers.list_admitted(group) != group:
                     raise
-                if await self._forget_upload(seen, state):
+                if await self._forget_upload(snapshot, state):
                     raise NotFoundError(
                         f"no node has the vectors of contribution_id={contribution_id} any more; "
                         f"station_id={review.station_id!r} must send them again"
                     ) from error
             except ConflictError as error:  # A recovery has given its sequence to another entry.
-                if await self._forget_upload(seen, state):
+                if await self._forget_upload(snapshot, state):
                     raise ConflictError(f"{error}; the station must send it again") from error
             else:
                 fields = {"contribution_id": contribution_id, "approved_by": approved_by}
@@ -179,7 +179,7 @@ class Reviews:
         held_key, rejected_key = held_uploads.list_review_keys(self._name, contribution_id)
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         while True:
-            state, seen = await self._read_decision(contribution_id)
+            state, snapshot = await self._read_decision(contribution_id)
             if isinstance(state, Receipt):
                 raise ConflictError(
                     f"contribution_id={contribution_id} of part_type={self._name!r} is "
@@ -191,7 +191,7 @@ class Reviews:
                 trigger_failpoint("review-before-rejection")
                 checked_keys = (held_key, entry_key, keys.HEADS + self._name)
                 result = await self._coordinator.transact(
-                    conditions={key: seen.get_revision(key) for key in checked_keys},
+                    conditions={key: snapshot.get_revision(key) for key in checked_keys},
                     puts={rejected_key: msgspec.json.encode(state)},
                     deletes=[
                         held_key,

@@ -180,9 +180,9 @@ class Screen:
     async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
         """Return the reason to hold the upload, or add its cost to the station's influence."""
         key = keys.format_influence_key(self._name, station_id := upload.station_id)
-        seen, result = await self._coordinator.transact(reads=[key]), None
+        stored, result = await self._coordinator.transact(reads=[key]), None
         while True:
-            record = seen.records.get(key)
+            record = stored.records.get(key)
             influence = (
                 msgspec.json.decode(record.value, type=ScreeningState)
                 if record
@@ -197,12 +197,12 @@ class Screen:
             outcome = charge_upload(influence, assessment, upload.digest, cost_limit)
             if isinstance(outcome, str):
                 return outcome + _describe_sole_station(snapshot, station_id)
-            seen = await self._coordinator.transact(
-                conditions={key: seen.get_revision(key)},
+            stored = await self._coordinator.transact(
+                conditions={key: stored.get_revision(key)},
                 puts={key: msgspec.json.encode(outcome)},
                 reads=[key],
             )
-            if seen.succeeded:
+            if stored.succeeded:
                 return None
 
 

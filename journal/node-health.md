@@ -68,6 +68,11 @@ of 50 to 60, alternating, 4,704 parts each.
 With 378 stations, the parts alone nearly saturate those three cores: 6,068 refusals with 0.3.0, and
 4,347 and 270 with the cooldown.
 
+The limit of 5 s, at a host load of 50 to 72: 0, 0, 2,024 and 720 refusals. With 96 stations on two
+nodes at a load of 88 to 130: 2,009, 0 and 0 of 2,304, against 1,987, 2,304 and 1,755. In the bad runs
+the stations' own processes overran their timeout by seconds, so I take a starved host for the cause,
+but have not shown it. One weakness remains: a handshake that needs over 3 s is abandoned and repeated.
+
 ## The client's CPU time
 
 `benchmarks/client_cost.py`, TLS, on the same busy host. One blocking TLS write of the frame costs 1.2

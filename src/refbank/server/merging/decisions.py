@@ -152,8 +152,9 @@ def create_commit_transaction(
     """Swap the head and delete the tail, unless anything has changed since the read `snapshot`.
 
     The draft lists the tail of `snapshot`, and each append rewrites the pending key. `reset_keys`
-    are those of the majority that stored the draft. If the draft defers retractions, all of the tail's
-    retractions stay, since a transaction cannot name thousands; the next merge skips those applied.
+    are those of the majority that stored the draft. If the draft defers retractions, all of the
+    tail's retractions stay, since a transaction cannot name thousands; the next merge skips those
+    applied.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
     lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type

@@ -309,6 +309,18 @@ def test_one_number_with_two_digests(cluster):
     cluster.assert_caught("P2", "has the digests")
 
 
+def test_capacity_changes_only_on_request(cluster):
+    snapshot = cluster.publish_version()
+    cluster.replace_event(snapshot, manifest=replace(snapshot.manifest, capacity=CAPACITY + 1))
+
+    def has_violation():
+        return any(v.promise == "P2" for v in check_history(cluster.events).violations)
+
+    assert has_violation()
+    cluster.record_event(events.ResizeCall, capacity=CAPACITY + 1, **PART_TYPE)
+    assert not has_violation()
+
+
 def test_mixed_version_answer(cluster):
     old = unpack_array(cluster.score_patches(version=2, requested_version=2).distances)
     score = cluster.score_patches()

@@ -12,6 +12,7 @@ from refbank.testing.faults import (
     membership_faults,
     metadata_faults,
     network_faults,
+    operator_faults,
     pack_faults,
     process_faults,
     replica_faults,
@@ -61,6 +62,10 @@ _PORTABLE_FAULTS: list[Fault] = [
     membership_faults.kill_all_during_replacement,
     combined_faults.combine_minority_faults,
     combined_faults.combine_faults_without_recovery,
+]
+_OPERATOR_FAULTS: list[Fault] = [
+    operator_faults.resize_while_merger_dies,
+    operator_faults.reuse_deleted_name,
 ]
 _ETCD_FAULTS: list[Fault] = [
     process_faults.kill_etcd_leader,
@@ -134,6 +139,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], True),
         ([snapshot_faults.restore_snapshots_of_all_nodes, pack_faults.damage_packs], is_current),
+        (_OPERATOR_FAULTS, is_current),
         (_ETCD_FAULTS, has_etcd),
         (_SQLITE_FAULTS, not has_etcd and is_current),
         (_NETWORK_FAULTS, options.is_sandboxed),

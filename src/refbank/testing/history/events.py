@@ -110,6 +110,13 @@ class WithdrawalCall(_Event, frozen=True, kw_only=True):
     is_acknowledged: bool
 
 
+class ResizeCall(_Event, frozen=True, kw_only=True):
+    """Recorded before the call is sent."""
+
+    part_type: str
+    capacity: int
+
+
 class Publication(_Event, frozen=True, kw_only=True):
     """The result of `wait_until_published`."""
 
@@ -267,6 +274,7 @@ PartTypeEvent = (
     | HeldListing
     | RetractionCall
     | WithdrawalCall
+    | ResizeCall
     | Publication
     | Score
     | Verdict

@@ -14,6 +14,7 @@ from refbank.testing.history.events import (
     ManifestRead,
     PartTypeEvent,
     Recovery,
+    ResizeCall,
     Restore,
     RetractionCall,
     ReviewCall,
@@ -45,7 +46,7 @@ def _list_surviving_events(
                 return restore.keeps_reviews and event.decision == "reject"
             case Restore() | Recovery():
                 return event.first_version <= version
-        return isinstance(event, Submission)
+        return isinstance(event, Submission | ResizeCall)
 
     return [event for event in events if is_surviving(event)]
 

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
-from refbank.testing.history.events import ManifestRead, Publication, Score, Snapshot
+from refbank.testing.history.events import ManifestRead, Publication, ResizeCall, Score, Snapshot
 from refbank.testing.history.model import PartTypeHistory, Timeline, Violation, list_versions
 
 
@@ -29,12 +30,13 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
         for field in ("manifest", "contributions", "vector_ids", "vectors_digest"):
             if getattr(snapshot, field) != getattr(last, field):
                 yield Violation("P2", f"{field} of version={manifest.version} changed")
-    parameters = {
-        (s.manifest.dimension, s.manifest.capacity, s.manifest.epsilon)
-        for s in history.snapshots.values()
-    }
-    if len(parameters) > 1:
-        yield Violation("P2", f"(dimension, capacity, epsilon) has the values {parameters}")
+    manifests = [history.snapshots[version].manifest for version in sorted(history.snapshots)]
+    if len(parameters := {(manifest.dimension, manifest.epsilon) for manifest in manifests}) > 1:
+        yield Violation("P2", f"(dimension, epsilon) has the values {parameters}")
+    requested_capacities = {call.capacity for call in history.list_events(ResizeCall)}
+    for previous, manifest in itertools.pairwise(manifests):
+        if manifest.capacity not in (previous.capacity, *requested_capacities):
+            yield Violation("P2", f"version={manifest.version} has an unrequested capacity")
     for version, observed in digests.items():
         if len(observed - {None}) > 1:
             yield Violation("P2", f"version={version} has the digests {observed - {None}}")

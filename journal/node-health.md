@@ -80,3 +80,11 @@ to 1.3 ms, which is the floor. The profile beyond it is flat: about 380 Python c
 two copies through the TLS buffers (0.4 ms), and the check of the values (0.2 ms), which a station ran
 twice and now runs once. Writing the frame in pieces of 64 to 256 kB saved no CPU time (3.7 against
 3.6 ms), and 0.3 to 0.7 ms of latency; I left it out, since a node then wakes for each piece.
+
+| CPU ms a part, one run each at a host load of 150 | Floor | AsyncClient | Client | Station |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 1.4 | 3.0 | 3.2 | 3.5 |
+| Now | 1.4 | 2.9 | 3.0 | 5.3 |
+
+So the client stays at 2.2 times the floor. The station's rise is new work: 0.9 ms on the audit trail's
+thread, and about a third of the calling thread's 1.4 ms for the check of the whole part.

@@ -23,6 +23,9 @@ from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.messages import Credential
+from refbank.replication.row_files import RowFiles
+from refbank.replication.shard_loading import open_shard
+from refbank.search import search_indexes
 from refbank.server.cluster import keys
 from refbank.server.identity.label import read_label
 from refbank.storage.sqlite_store import SqliteStore
@@ -97,6 +100,25 @@ def test_shards_and_history_load_without_being_recomputed(directory, expected):
     manifest = store.read_manifest(expected["digest"])
     assert any(layout.deltas for layout in manifest.shards)
     assert sum(load_shard(store.blobs, layout).index.row_count for layout in manifest.shards) == 200
+
+
+def test_shards_open_with_their_rows_on_disk(directory, expected):
+    store = PartTypeStore(directory / "node" / "part-types" / "panel")
+    patches = np.array(expected["patches"], np.float32)
+    for layout in store.read_manifest(expected["digest"]).shards:
+        shards = open_shard(RowFiles(store.blobs), layout, None), load_shard(store.blobs, layout)
+        np.testing.assert_array_equal(*(search_indexes([s.index], patches) for s in shards))
+
+
+@pytest.mark.parametrize("memory_bytes", [None, 1])
+@pytest.mark.parametrize("directory", ["0.3.0"], indirect=True)
+def test_replica_restarts_without_a_download(directory, expected, stored_cluster, memory_bytes):
+    options = {"station_id": "s1", "state_directory": directory / "station", "scoring": "local"}
+    options |= {"trust_stored_version": True, "replica_memory_bytes": memory_bytes}
+    with Station(stored_cluster.create_client(), "panel", **options) as station:  # No node runs.
+        station.wait_until_ready()
+        verdict = station.inspect_part(expected["patches"], timeout_seconds=60)
+    assert (verdict.version, verdict.threshold) == (expected["version"], expected["threshold"])
 
 
 def test_node_and_station_continue(stored_cluster, directory, expected):

@@ -59,7 +59,7 @@ def open_with_approved_defect(line, **options):
 
 
 def wait_for_notice(line, station, version):
-    line.wait_until(lambda: version in station._paths.replica._retraction_times)
+    line.wait_until(lambda: version in station._paths.replica._record.retraction_times)
 
 
 @pytest.mark.parametrize(

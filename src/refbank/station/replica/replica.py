@@ -12,8 +12,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
-import msgspec
-
 from refbank.concurrency import (
     cancel_tasks,
     create_event_loop,
@@ -30,7 +28,6 @@ from refbank.errors import (
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.messages import PartType
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.replication.resources import ResourceError
 from refbank.replication.sharing import HostRegistry, find_sharing_directory
@@ -40,10 +37,10 @@ from refbank.replication.threads import run_at_low_priority
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.replica.record import ReplicaRecord
 from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.status import ReplicaStatus
 from refbank.station.replica.subscriber import StationSubscriber
-from refbank.station.state_files import read_state_file, write_state_file
 from refbank.storage.blobs import BlobStore
 from refbank.system.clock import read_uptime_seconds
 from refbank.system.files import create_directory
@@ -73,15 +70,6 @@ class VersionListener(Protocol):
 
     def announce_version(self, version: int) -> None:
         """The replica has switched to `version` or cannot leave it; with 0 it has none."""
-
-
-class _Record(msgspec.Struct, frozen=True, kw_only=True):
-    """What a restart without a network needs besides the blobs and the served version."""
-
-    cluster_id: str | None
-    part_type: PartType
-    confirmed_at: dict[str, float]  # Unix seconds, by manifest digest
-    retraction_known_at: dict[int, float] = {}  # Unix seconds, as RetractionTimes
 
 
 async def _load_with_kernels(load: Awaitable[T]) -> T:
@@ -114,25 +102,11 @@ class StationReplica:
         self._subscriber = StationSubscriber(
             directory, blobs, self._source, self._registry, thread_count, max_memory_bytes
         )
-        self._record_path = directory / "record"
-        self._record = read_state_file(self._record_path, _Record)
-        self.has_stored_version = self.is_loading_from_disk = self._record is not None
+        self._record = ReplicaRecord(directory / "record")
+        self.has_stored_version = self.is_loading_from_disk = self._record.stored is not None
         self._is_reading_head = self._is_online = False
         self._loaded_digests: list[str] = []
         self._recorded_at = self._scrubbed_at = time.monotonic()
-        offset_seconds = read_uptime_seconds() - time.time()
-        stored_times = self._record.confirmed_at if self._record else {}
-        self._confirmed_at = {
-            digest: seconds + offset_seconds
-            for digest, seconds in stored_times.items()
-            if seconds <= time.time()  # A PC without a battery starts with an early clock.
-        }
-        self._retraction_times = {
-            version: seconds + offset_seconds if seconds <= time.time() else -1e9
-            for version, seconds in (
-                self._record.retraction_known_at if self._record else {}
-            ).items()
-        }
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
         self._changed = threading.Condition()
         self._status = ReplicaStatus(behind_since=time.monotonic())
@@ -152,7 +126,7 @@ class StationReplica:
         self._thread.join()
         self._loop.close()
         with contextlib.suppress(OSError):
-            self._write_record()
+            self._record.write_times()
         self._subscriber.unload_all_versions()
         self._scorer, error = None, UnavailableError("the Station was closed")
         self._set_status(version=0, error=error, is_blocked=True)
@@ -167,7 +141,7 @@ class StationReplica:
         if (residency := self._subscriber.get_residency()) != self._status.residency:
             self._set_status(residency=residency)
         status = self._status
-        if required := find_required_version(self._retraction_times, read_uptime_seconds()):
+        if required := find_required_version(self._record.retraction_times, read_uptime_seconds()):
             status = dataclasses.replace(status, required_version=required)
         return status if self.get_scorer() else dataclasses.replace(status, version=0)
 
@@ -185,7 +159,7 @@ class StationReplica:
 
     def get_confirmation_time(self, digest: str) -> float | None:
         """Return when a quorum last had `digest` as its head, by `read_uptime_seconds`."""
-        return self._confirmed_at.get(digest)
+        return self._record.confirmation_times.get(digest)
 
     def wait_for_version(
         self, version: int, deadline: float, max_lag_seconds: float | None = None
@@ -257,13 +231,15 @@ class StationReplica:
             if not self._is_reading_head:
                 with contextlib.suppress(RefbankError):
                     notice = await self._source.wait_for_head(None, 0.0)
-                    if self._record and self._record.cluster_id == get_cluster_id(notice.cluster):
+                    if self._record.belongs_to(get_cluster_id(notice.cluster)):
                         self._record_retraction(notice)
 
     def _record_retraction(self, notice: HeadNotice) -> None:
         stored_version = served.version if (served := self._subscriber.served) else 0
         version, now = self._status.version or stored_version, read_uptime_seconds()
-        self._retraction_times = add_notice(self._retraction_times, notice, version, now)
+        self._record.retraction_times = add_notice(
+            self._record.retraction_times, notice, version, now
+        )
 
     async def _follow_heads(self) -> None:
         while True:
@@ -285,20 +261,21 @@ class StationReplica:
         return min(max(2 * previous_seconds, 0.1), max_seconds)
 
     async def _load_stored_version(self, *, is_staged: bool) -> None:
-        if self._record is None:
+        if self._record.stored is None:
             return
         loaded = await _load_with_kernels(self._subscriber.load_stored_version(is_staged=is_staged))
         if loaded is not None:
             await asyncio.shield(self._listener)
-            if self._record.cluster_id == get_cluster_id(self._binding.identity):
+            if self._record.belongs_to(get_cluster_id(self._binding.identity)):
                 await self._switch_version(loaded)
 
     async def _switch_version(self, loaded: LoadedVersion) -> None:
         """After a crash at any step, the stored version is complete and at least the floor."""
-        assert self._record is not None
+        record = self._record.stored
+        assert record is not None
         subscriber, listener = self._subscriber, self._listener.result()
         manifest = loaded.manifest
-        scorer = LocalScorer(subscriber, self._record.part_type, self._thread_count)
+        scorer = LocalScorer(subscriber, record.part_type, self._thread_count)
         trigger_failpoint("replica-before-save")
         await subscriber.stage_version(loaded)
         trigger_failpoint("replica-after-save")
@@ -310,13 +287,13 @@ class StationReplica:
         await subscriber.save_version(loaded)
         trigger_failpoint("replica-before-switch")
         subscriber.switch_version(loaded)
-        self._scorer = (scorer, self._record.cluster_id)
+        self._scorer = (scorer, record.cluster_id)
         self._set_status(version=manifest.version, behind_since=None, error=None, is_blocked=False)
         trigger_failpoint("replica-after-switch")
         listener.announce_version(manifest.version)
 
     async def _discard_versions(self) -> None:
-        self._scorer, self._retraction_times = None, {}
+        self._scorer, self._record.retraction_times = None, {}
         had_version = self._status.version > 0
         self._set_status(version=0, head_version=None, behind_since=None)
         await self._subscriber.discard_versions()
@@ -329,7 +306,7 @@ class StationReplica:
         is_current = status.error is None and status.head_version is not None
         # A node that has just started has no confirmation yet.
         served = self._subscriber.served
-        is_unconfirmed = served is not None and served.digest not in self._confirmed_at
+        is_unconfirmed = served is not None and served.digest not in self._record.confirmation_times
         wait_seconds = _UNCONFIRMED_POLL_SECONDS if is_unconfirmed else _POLL_SECONDS
         try:
             notice = await self._source.wait_for_head(
@@ -359,7 +336,7 @@ class StationReplica:
         await asyncio.to_thread(self._binding.check_cluster, _IDENTITY_TIMEOUT_SECONDS)
 
     async def _adopt_notice(self, notice: HeadNotice) -> None:
-        cluster_id, record = get_cluster_id(notice.cluster), self._record
+        cluster_id, record = get_cluster_id(notice.cluster), self._record.stored
         served = self._subscriber.served
         is_replaced = served and served.version == notice.version and served.digest != notice.digest
         if record is None or record.cluster_id != cluster_id or is_replaced:
@@ -369,34 +346,14 @@ class StationReplica:
             self._record_confirmation(notice.digest, read_uptime_seconds() - notice.age_seconds)
         self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
-            record = _Record(cluster_id=cluster_id, part_type=notice.part_type, confirmed_at={})
-            await asyncio.to_thread(write_state_file, self._record_path, record)
-            self._record = record
-        if self._retraction_times.keys() - record.retraction_known_at.keys():
+            await asyncio.to_thread(self._record.write_owner, cluster_id, notice.part_type)
+        if self._record.has_unstored_retraction():
             with contextlib.suppress(OSError):  # A restart must not extend the time limit.
-                await asyncio.to_thread(self._write_record)
+                await asyncio.to_thread(self._record.write_times)
 
     def _record_confirmation(self, digest: str, confirmed_at: float) -> None:
-        """Keep the times of the versions in use and of the latest few heads."""
-        times, loaded = self._confirmed_at, self._subscriber.list_versions()
-        kept = {*list(times)[-_MAX_SUPERSEDED_COUNT:], *(v.manifest.digest for v in loaded)}
-        self._confirmed_at = {
-            **{key: seconds for key, seconds in times.items() if key in kept},
-            digest: max(times.get(digest, confirmed_at), confirmed_at),
-        }
-
-    def _write_record(self) -> None:
-        if self._record is not None:
-            offset_seconds = time.time() - read_uptime_seconds()
-            times = {d: seconds + offset_seconds for d, seconds in self._confirmed_at.items()}
-            known_at = {
-                v: seconds + offset_seconds for v, seconds in self._retraction_times.items()
-            }
-            record = msgspec.structs.replace(
-                self._record, confirmed_at=times, retraction_known_at=known_at
-            )
-            write_state_file(self._record_path, record)
-            self._record = record
+        loaded_digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
+        self._record.add_confirmation(digest, confirmed_at, loaded_digests)
 
     async def _follow_head(self) -> None:
         self._is_reading_head = True
@@ -426,7 +383,7 @@ class StationReplica:
         if is_newer or time.monotonic() - self._recorded_at > _RECORD_INTERVAL_SECONDS:
             self._recorded_at = time.monotonic()
             with contextlib.suppress(OSError):  # The loaded version needs no write.
-                await asyncio.to_thread(self._write_record)
+                await asyncio.to_thread(self._record.write_times)
             await asyncio.to_thread(self._registry.register_replica)
 
     async def _update_replica(self, notice: HeadNotice) -> None:
@@ -476,8 +433,8 @@ class StationReplica:
             if verifies := time.monotonic() - self._scrubbed_at > _SCRUB_INTERVAL_SECONDS:
                 self._scrubbed_at = time.monotonic()
             await self._subscriber.restore_files(verifies=verifies)
-            if not await asyncio.to_thread(self._record_path.exists):
-                await asyncio.to_thread(self._write_record)
+            if not await asyncio.to_thread(self._record.path.exists):
+                await asyncio.to_thread(self._record.write_times)
 
     def _unload_versions(self) -> None:
         self._subscriber.unload_versions(_UNUSED_SECONDS, _MAX_SUPERSEDED_COUNT)

@@ -325,8 +325,10 @@ def main():
         if not options.phases:
             return
         if options.bank_directory:
-            shutil.copytree(bank_directory, directory / "cluster", copy_function=copy_file)
-        cluster, cgroup = stack.enter_context(LocalCluster(directory / "cluster")), None
+            copy = stack.enter_context(tempfile.TemporaryDirectory(dir=bank_directory.parent))
+            target = Path(copy, "cluster")
+            bank_directory = shutil.copytree(bank_directory, target, copy_function=copy_file)
+        cluster, cgroup = stack.enter_context(LocalCluster(bank_directory)), None
         if options.memory_limit_bytes:
             cgroup = stack.enter_context(limit_memory(options.memory_limit_bytes))
         benchmark = Benchmark(cluster, directory, cores[:THREAD_COUNT], cgroup, options)

@@ -2,8 +2,9 @@
 
 import os
 import time
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
+from refbank.replication import threads
 from refbank.replication.sharing import HostLock, HostRegistry, SharingSource
 from refbank.scoring.local_scorer import PriorityGate
 from refbank.search.cpu.runtime.cancellation import PAUSED_FLAG, Cancellation
@@ -62,3 +63,12 @@ def test_background_search_pauses_for_live_parts_but_does_not_starve():
             now[0] += 100
             with gate.enter_live():
                 assert not search.flags[PAUSED_FLAG]
+
+
+def test_loader_pauses_for_a_live_part_but_does_not_starve(monkeypatch):
+    monkeypatch.setattr(threads, "time", Mock())
+    with PriorityGate().enter_live():
+        threads.yield_to_live_searches()
+    pause_count = threads.time.sleep.call_count
+    threads.yield_to_live_searches()
+    assert 0 < pause_count == threads.time.sleep.call_count

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from refbank.banks.contributions import CHECKSUM_MULTIPLIERS
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.replication.threads import is_loader_thread
+from refbank.replication.threads import is_loader_thread, yield_to_live_searches
 from refbank.search import Cancellation
 from refbank.storage.blobs import BlobStore
 from refbank.storage.file_reads import (
@@ -104,6 +104,7 @@ class RowFiles:
     def _run_request(self, request: ReadRequest, cancellation: Cancellation) -> int:
         """Only another thread's read can be abandoned when the disk hangs."""
         if is_loader_thread():
+            yield_to_live_searches()
             return read_ranges(request)
         if not self.is_stalled:
             prepare_reads()

@@ -26,11 +26,12 @@ from refbank.replication.row_files import (
     ShardRows,
     compute_checksums,
 )
+from refbank.replication.threads import yield_to_live_searches
 from refbank.search import ExactIndex, Residency
 from refbank.search.cpu.runtime.structs import allocate_aligned
 from refbank.storage.blobs import BlobStore, CorruptBlobError, MissingBlobError
 
-_CHUNK_BYTES = 2**20
+_CHUNK_BYTES = 2**22
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,7 @@ class OpenShard:
 def _read_array(file: BinaryIO, hasher: blake3, array: NDArray[np.generic]) -> None:
     view = array.reshape(-1).view(np.uint8).data
     for start in range(0, len(view), _CHUNK_BYTES):
+        yield_to_live_searches()
         file.readinto(chunk := view[start : start + _CHUNK_BYTES])  # type: ignore[attr-defined]
         hasher.update(chunk)
 

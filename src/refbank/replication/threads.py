@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import threading
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from refbank.forks import reset_after_forks
 from refbank.system.cores import lower_thread_priority
 from refbank.thread_pool import ThreadPool
 
@@ -18,12 +20,30 @@ def create_low_priority_executor(name: str) -> ThreadPool:
 
 
 _LOADER_NAME = "loader"
+_PAUSE_SECONDS, _MAX_PAUSE_COUNT = 0.01, 5  # On a saturated line, a block then takes 50 ms more.
+_live_search_count = 0
 _executor = create_low_priority_executor(_LOADER_NAME)
 
 
 def is_loader_thread() -> bool:
     """No caller with a timeout waits for such a thread."""
     return threading.current_thread().name.startswith(_LOADER_NAME)
+
+
+def set_live_search_count(count: int) -> None:
+    global _live_search_count
+    _live_search_count = count
+
+
+def yield_to_live_searches() -> None:
+    """Pause a loader between two blocks. A low priority alone does not make it release the GIL."""
+    for _ in range(_MAX_PAUSE_COUNT):
+        if not _live_search_count:
+            return
+        time.sleep(_PAUSE_SECONDS)
+
+
+reset_after_forks(lambda: set_live_search_count(0))
 
 
 async def run_at_low_priority(function: Callable[[], T]) -> T:

@@ -19,7 +19,7 @@ from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.replication.subscriber import Subscriber
-from refbank.replication.threads import create_low_priority_executor
+from refbank.replication.threads import create_low_priority_executor, set_live_search_count
 from refbank.scoring.scorer import check_extractor
 from refbank.scoring.search_timer import SearchTimer
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
@@ -43,6 +43,7 @@ class PriorityGate:
         now = self._clock()
         elapsed_seconds = now - self._updated_at if self._live_count else 0.0
         self._live_count, self._updated_at = self._live_count + live_change, now
+        set_live_search_count(self._live_count)
         for search in self._paused_seconds:
             self._paused_seconds[search] += elapsed_seconds
             may_pause = self._paused_seconds[search] < _MAX_PAUSE_SECONDS

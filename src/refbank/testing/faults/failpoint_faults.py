@@ -17,6 +17,8 @@ from refbank.testing.faults.disk_faults import restart_with_empty_disks
 from refbank.testing.faults.testbed import FaultTestbed
 
 _CALL_PATTERN = re.compile(r'trigger_failpoint\("([\w-]+)"\)')
+# No plant reaches these, so the faults of a line PC arm them.
+_LINE_FAILPOINTS = {"replica-after-codes", "replica-after-discard"}
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +42,7 @@ def list_failpoints() -> list[Failpoint]:
         Failpoint(name)
         for path in sorted(package_directory.rglob("*.py"))
         for name in _CALL_PATTERN.findall(path.read_text())
+        if name not in _LINE_FAILPOINTS
     ]
 
 

@@ -111,6 +111,14 @@ def test_part_that_is_lost_despite_a_replica(line):
     line.assert_caught("P5", "lost a part")
 
 
+def test_part_that_is_unlike_the_calibration_needs_only_its_score(line):
+    line.judge_part(3)
+    line.judge_part(3, outcome="not_inspected", is_unlike_calibration=True)
+    assert check_history(line.events).violations == []
+    line.refuse_part(is_unlike_calibration=True)
+    line.assert_caught("P5", "lost a part")
+
+
 def test_parts_may_be_lost_without_a_replica(line):
     line.judge_part(3, scoring="cluster")
     line.refuse_part()

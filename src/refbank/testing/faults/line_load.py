@@ -55,7 +55,7 @@ def _inspect_part(
     station: Station, normal_patches: Vectors, rng: np.random.Generator
 ) -> events.Verdict:
     patches = rng.choice(normal_patches, rng.choice([4, 4, 40]))
-    if rng.random() < 0.2:
+    if has_defect := rng.random() < 0.2:
         patches[0] = DEFECT
     top_count, started_at = None if rng.random() < 0.7 else 2, time.monotonic()
     verdict, score = station.inspect_part(patches, top_count=top_count), None
@@ -81,6 +81,7 @@ def _inspect_part(
         threshold=verdict.threshold,
         scoring=verdict.scoring,
         seconds_since_confirmation=verdict.seconds_since_confirmation,
+        is_unlike_calibration=has_defect and "unlike the calibration" in (verdict.reason or ""),
     )
 
 

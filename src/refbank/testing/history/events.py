@@ -155,6 +155,7 @@ class Verdict(_Event, frozen=True, kw_only=True):
     threshold: float | None = None
     scoring: str | None = None
     seconds_since_confirmation: float | None = None
+    is_unlike_calibration: bool = False  # The load made the part so, and `reason` says so.
 
 
 class HeldOutParts(_Event, frozen=True, kw_only=True):

@@ -109,7 +109,7 @@ def _check_availability(
     paths: dict[tuple[str, int], str | None] = {}
     for verdict in verdicts:
         key = verdict.station_id, verdict.process_id
-        if verdict.outcome != "not_inspected":
+        if verdict.outcome != "not_inspected" or (verdict.is_unlike_calibration and verdict.score):
             paths[key] = verdict.scoring
         elif paths.get(key) == "local" and not any(
             loss.station_id == verdict.station_id

@@ -47,7 +47,7 @@ from refbank.vectors import Vectors
 # Relative to an estimate's worst-case error. A smaller one prunes more, but repeats more queries.
 ESTIMATE_MARGIN = 0.5
 LIST_CAPACITY = 2**18  # 4 MiB, of which a search touches only what it uses
-MIN_THREAD_READS = 128
+MIN_THREAD_READS = 1024  # A read costs about 1 ms under the GIL, besides 3 us for each row.
 
 VERIFY_TASK = StructType(
     "VerifyTask",

@@ -41,6 +41,14 @@ SEED_LEAF_COUNT = 3
 SEED_PREFETCH_BYTES = 2560
 # A query needs no seed if it has a row within this fraction of its distance to the center.
 SEEDED_BOUND_FRACTION = 0.25
+# A chunk of at most this size is scanned without its leaves' boxes, which take half as much.
+MAX_BOXLESS_BYTES = 4608
+
+
+@compile_inline
+def is_boxless(chunk: StructPointer, cell: StructPointer) -> bool:
+    """Most chunks of added rows are: their few leaves span the whole cell, so no box prunes."""
+    return bool(chunk.group_count == 1 and chunk.leaf_count * cell.leaf_bytes <= MAX_BOXLESS_BYTES)
 
 
 @compile_inline
@@ -137,6 +145,8 @@ def scan_chunk(
             slot = workspace.slots[slot_index]
             if has_planes and slot.box_scale == 1:
                 distances = load_vector(plane_bounds + slot_index * BOX_LANES, BOX_LANES)
+            elif chunk.group_count == 1 and not has_planes:  # Its leaves' boxes are tighter.
+                distances = create_zeros(BOX_LANES)
             else:
                 point = workspace.slot_points + slot_index * PANEL_AXES
                 distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
@@ -153,7 +163,7 @@ def scan_chunk(
             count = select_by_mask(
                 group_slots, workspace.slot_numbers, group_masks, 1 << lane, slot_count
             )
-            if not has_planes:
+            if not (has_planes or is_boxless(chunk, partition.cells[cell_index])):
                 upcoming = leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE
                 prefetch_bytes(upcoming, 4 * BOX_BLOCK_SIZE if groups else 0)
                 block = leaf_boxes + lane * BOX_BLOCK_SIZE
@@ -168,6 +178,7 @@ def scan_chunk(
             for index in range(added_count):
                 visit[index].leaf += group_leaves[group]
                 prefetch_bytes(leaves[visit[index].leaf], 1)
+                prefetch_bytes(segment.live_masks + (chunk.leaf_start + visit[index].leaf), 1)
             visit_count += added_count
             if visit_count >= VISIT_THRESHOLD or visitor_count >= VISITOR_THRESHOLD:
                 scan_visits(search, partition, segment, cell_index, visit_count)
@@ -201,7 +212,7 @@ def seed_slots(
             continue
         is_anchored = has_planes and slot.box_scale == 1 and slot.anchor < chunk.group_count
         group, group_distance = slot.anchor if is_anchored else 0, INFINITY
-        for block_index in range(0 if is_anchored else block_count):
+        for block_index in range(0 if is_anchored or chunk.group_count == 1 else block_count):
             distances = measure_boxes(boxes + block_index * BOX_BLOCK_SIZE, point, slot)
             if compare_at_most(distances, group_distance):
                 group_distance = reduce_minimum(distances)
@@ -216,6 +227,7 @@ def seed_slots(
                 remaining ^= 1 << lane
                 visitors[position] = segment.group_leaves[chunk.group_start + group] + lane
                 prefetch_bytes(segment.leaves[chunk.leaf_start + visitors[position]], 1)
+                prefetch_bytes(segment.live_masks + (chunk.leaf_start + visitors[position]), 1)
                 if slot_index == slot_start:
                     block = get_leaf_block(segment, chunk, cell, visitors[position])
                     prefetch_bytes(block, min(cell.leaf_bytes, SEED_PREFETCH_BYTES))

@@ -25,6 +25,7 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.query.boxes import (
     count_group_blocks,
+    is_boxless,
     measure_boxes,
     scan_chunk,
     seed_slots,
@@ -88,7 +89,8 @@ def _add_slot(
     slot.residual_high = row.residual_high * box_scale
     slot.box_scale, slot.box_error = box_scale, row.error * box_scale
     update_box_limit(workspace.queries[slot.query], slot)
-    point, mask = workspace.slot_points + slot_index * PANEL_AXES, 0
+    point = workspace.slot_points + slot_index * PANEL_AXES
+    mask = int(search.schedule.round_index == HOME_ROUND)  # No box rules out a query's home.
     store_vector(point, load_vector(coordinates, PANEL_AXES) * box_scale)
     for segment_index in range(subindex.segment_count):
         segment = subindex.segments[segment_index]
@@ -154,6 +156,9 @@ def prepare_slots(
         count, tile = min(TILE_ROWS, end - first), members + first
         project_rows(partition, cell_index, search.patches, tile, count, workspace.projection)
         for tile_row in range(count):
+            if first + TILE_ROWS + tile_row < end:
+                patch = search.patches + tile[TILE_ROWS + tile_row] * search.dimension
+                prefetch_bytes(patch, 4 * search.dimension)
             if round_index == HOME_ROUND:
                 query, row = workspace.queries[tile[tile_row]], workspace.projection.rows[tile_row]
                 if row.norm > MAX_HOME_DISTANCE * query.exclusion_radius:
@@ -218,7 +223,10 @@ def prefetch_cell(search: StructPointer, active: StructPointer, following: Struc
             prefetch_bytes(segment.leaves[chunk.leaf_start], 1)
             prefetch_bytes(segment.group_leaves + chunk.group_start, 1)
             prefetch_bytes(segment.live_masks + chunk.leaf_start, 1)
-            prefetch_bytes(segment.codes + chunk.code_start, 1)
-            block_count = 1 + (chunk.group_count == 1)
-            prefetch_bytes(segment.boxes + chunk.box_start, 4 * BOX_BLOCK_SIZE * block_count)
+            codes, boxes = segment.codes + chunk.code_start, segment.boxes + chunk.box_start
+            if segment_index and is_boxless(chunk, partition.cells[cell_index]):
+                prefetch_bytes(codes, 1)
+            else:
+                prefetch_bytes(codes, 1)
+                prefetch_bytes(boxes + BOX_BLOCK_SIZE * (chunk.group_count == 1), 4 * BOX_BLOCK_SIZE)
     prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)

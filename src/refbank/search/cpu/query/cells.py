@@ -223,10 +223,9 @@ def prefetch_cell(search: StructPointer, active: StructPointer, following: Struc
             prefetch_bytes(segment.leaves[chunk.leaf_start], 1)
             prefetch_bytes(segment.group_leaves + chunk.group_start, 1)
             prefetch_bytes(segment.live_masks + chunk.leaf_start, 1)
-            codes, boxes = segment.codes + chunk.code_start, segment.boxes + chunk.box_start
-            if segment_index and is_boxless(chunk, partition.cells[cell_index]):
-                prefetch_bytes(codes, 1)
-            else:
-                prefetch_bytes(codes, 1)
-                prefetch_bytes(boxes + BOX_BLOCK_SIZE * (chunk.group_count == 1), 4 * BOX_BLOCK_SIZE)
+            prefetch_bytes(segment.codes + chunk.code_start, 1)
+            if segment_index == 0 or not is_boxless(chunk, partition.cells[cell_index]):
+                # The box of an only group is not needed at home, unlike those of its leaves.
+                start = chunk.box_start + BOX_BLOCK_SIZE * (chunk.group_count == 1)
+                prefetch_bytes(segment.boxes + start, 4 * BOX_BLOCK_SIZE)
     prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)

@@ -18,6 +18,7 @@ from refbank.search.cpu.runtime.simd import (
     INT32,
     INT64,
     PREFETCH_UNIT_BYTES,
+    REGISTER_LANES,
     VectorType,
     emit_broadcast,
     emit_call,
@@ -29,16 +30,10 @@ from refbank.search.cpu.runtime.simd import (
 # AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
 QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
 STEP_BYTES = 16
-# The int32 lanes of a register, and the registers that can hold sums besides the operands.
-_REGISTER_LANES, _SUM_REGISTER_COUNT = {
-    "avx512_vnni": (16, 16),
-    "avx_vnni": (8, 8),
-    "avx2": (8, 8),
-    "arm_dot_product": (4, 16),
-    "portable": (4, 8),
-}[INSTRUCTION_SET]
-_REGISTER = ir.VectorType(INT32, _REGISTER_LANES)
-_SIGN_BITS = _REGISTER([0x80808080 - 2**32] * _REGISTER_LANES)  # -128 in every byte
+# The registers that can hold sums besides the operands.
+_SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET in ("avx512_vnni", "arm_dot_product") else 8
+_REGISTER = ir.VectorType(INT32, REGISTER_LANES)
+_SIGN_BITS = _REGISTER([0x80808080 - 2**32] * REGISTER_LANES)  # -128 in every byte
 
 
 def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
@@ -47,15 +42,15 @@ def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: i
     16-bit operands are signed. Of 8-bit operands, `second` is signed, and `first` is unsigned
     except for "arm_dot_product", whose instruction has no mixed signs.
     """
-    packed_type = ir.VectorType(ir.IntType(bits), _REGISTER_LANES * 32 // bits)
+    packed_type = ir.VectorType(ir.IntType(bits), REGISTER_LANES * 32 // bits)
     if INSTRUCTION_SET in ("avx512_vnni", "avx_vnni"):
-        name = f"llvm.x86.avx512.{'vpdpbusd' if bits == 8 else 'vpdpwssd'}.{32 * _REGISTER_LANES}"
+        name = f"llvm.x86.avx512.{'vpdpbusd' if bits == 8 else 'vpdpwssd'}.{32 * REGISTER_LANES}"
         return emit_call(builder, name, _REGISTER, sums, first, second)
     first, second = builder.bitcast(first, packed_type), builder.bitcast(second, packed_type)
     if INSTRUCTION_SET == "arm_dot_product" and bits == 8:
         name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
         return emit_call(builder, name, _REGISTER, sums, first, second)
-    word_type = ir.VectorType(INT16, 2 * _REGISTER_LANES)
+    word_type = ir.VectorType(INT16, 2 * REGISTER_LANES)
     if INSTRUCTION_SET == "avx2":
         if bits == 8:
             first = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", word_type, first, second)
@@ -108,7 +103,7 @@ def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
 
 
 def _emit_lane_sum(builder: Any, sums: Any) -> Any:
-    return emit_call(builder, f"llvm.vector.reduce.add.v{_REGISTER_LANES}i32", INT32, sums)
+    return emit_call(builder, f"llvm.vector.reduce.add.v{REGISTER_LANES}i32", INT32, sums)
 
 
 def _emit_sign_correction(builder: Any, query: Any, byte_count: Any) -> Any:
@@ -146,7 +141,7 @@ def multiply_tile(
     the next `prefetch_step` bytes from `prefetch_start`, a multiple of `PREFETCH_UNIT_BYTES`.
     """
     lanes, bits = lane_count.literal_value, matrix.dtype.bitwidth
-    register_count = lanes // _REGISTER_LANES
+    register_count = lanes // REGISTER_LANES
     result_type = types.UniTuple(VectorType(types.int32, lanes), len(queries))
     # Flipping its sign bit turns an unsigned byte u into the signed u - 128, and
     # u . q = (u - 128) . q - (-128) . q, whose last term is the same for all lanes.
@@ -167,7 +162,7 @@ def multiply_tile(
             ]
         sums = [
             [
-                cgutils.alloca_once_value(builder, emit_broadcast(builder, bias, _REGISTER_LANES))
+                cgutils.alloca_once_value(builder, emit_broadcast(builder, bias, REGISTER_LANES))
                 for _ in range(register_count)
             ]
             for bias in initial_sums
@@ -181,7 +176,7 @@ def multiply_tile(
                 for word_start in range(0, STEP_BYTES, 4):
                     columns = {}
                     for column in range(first, min(first + pass_width, register_count)):
-                        offset = word_start * lanes + 4 * _REGISTER_LANES * column
+                        offset = word_start * lanes + 4 * REGISTER_LANES * column
                         address = emit_address(values[0], start, lanes, offset)
                         columns[column] = emit_load(builder, address, _REGISTER)
                         if flips_signs:
@@ -190,7 +185,7 @@ def multiply_tile(
                         word = emit_load(
                             builder, emit_address(pointer, start, 1, word_start), INT32
                         )
-                        words = emit_broadcast(builder, word, _REGISTER_LANES)
+                        words = emit_broadcast(builder, word, REGISTER_LANES)
                         for column, elements in columns.items():
                             total = builder.load(query_sums[column])
                             total = _emit_multiply_add(builder, total, elements, words, bits)
@@ -212,10 +207,10 @@ def multiply_nibbles(typing_context: Any, nibbles: Any, query: Any, half_width: 
     """
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        low_bits, four = (_REGISTER([value] * _REGISTER_LANES) for value in (0x0F0F0F0F, 4))
+        low_bits, four = (_REGISTER([value] * REGISTER_LANES) for value in (0x0F0F0F0F, 4))
         sums = [cgutils.alloca_once_value(builder, _REGISTER(None)) for _ in range(2)]
         halves = values[1], builder.gep(values[1], [values[2]])
-        loop = cgutils.for_range_slice(builder, INT64(0), values[2], INT64(4 * _REGISTER_LANES))
+        loop = cgutils.for_range_slice(builder, INT64(0), values[2], INT64(4 * REGISTER_LANES))
         with loop as (offset, _):
             packed = emit_load(builder, builder.gep(values[0], [offset]), _REGISTER)
             shifted = packed, builder.lshr(packed, four)

@@ -21,6 +21,8 @@ from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 Vector = Any  # Annotation of a value that exists only in compiled code.
 INT1, INT8, INT16, INT32, INT64 = (ir.IntType(bits) for bits in (1, 8, 16, 32, 64))
 PREFETCH_UNIT_BYTES = 256
+# of 32 bits
+REGISTER_LANES = {"avx512_vnni": 16, "avx_vnni": 8, "avx2": 8}.get(INSTRUCTION_SET, 4)
 
 
 class VectorType(types.Type):  # type: ignore[misc]
@@ -136,16 +138,16 @@ select_maximum = _define_selection(">")
 
 @intrinsic
 def fold_minimum(typing_context: Any, vector: Any) -> Any:
-    """Return the lane-wise minimum of the 16-lane parts of `vector`."""
+    """Return the lane-wise minimum of the registers of `vector`."""
 
     def emit(builder: Any, result_type: Any, value: Any) -> Any:
-        while (count := value.type.count) > 16:
+        while (count := value.type.count) > REGISTER_LANES:
             low = emit_shuffle(builder, value, value, range(count // 2))
             high = emit_shuffle(builder, value, value, range(count // 2, count))
             value = builder.select(builder.fcmp_ordered("<", low, high), low, high)
         return value
 
-    return VectorType(types.float32, 16)(vector), _create_generator(emit)
+    return VectorType(types.float32, REGISTER_LANES)(vector), _create_generator(emit)
 
 
 def _define_reduction(name: str, *initial_values: Any) -> Any:

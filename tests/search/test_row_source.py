@@ -249,3 +249,10 @@ def test_empty_index_keeps_its_source_and_residency(source):
     index = ExactIndex.from_arrays(arrays, source=source).change_residency("quantized")
     index = ExactIndex.from_codes(index.get_codes(), source).update(None, source.row_ids[:9], [])
     assert (index.residency, index.search(source.rows[8:9])[1]) == ("quantized", 8 * ID_STRIDE)
+
+
+def test_small_updates_share_one_segment(source):
+    index = source.build_index(slice(19_000))
+    for row_ids in np.split(source.row_ids[19_000:19_266], [200, 245, 256, 258]):
+        index = index.update(None, row_ids, [])
+    assert len(index._subindexes[0].segments) == 2

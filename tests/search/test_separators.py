@@ -91,3 +91,10 @@ def test_query_sample_prunes_the_cells_of_other_shards(bank, search_by_brute_for
         search_indexes(indexes, patches[10:40])
         scan_counts.append(collect_counters()["leaf_scans"])
     assert scan_counts[0] < scan_counts[1]
+
+
+def test_sample_finds_the_components_that_the_whole_bank_has_room_for(bank, monkeypatch):
+    """Otherwise the router cuts them, and each shard needs a cell for every component."""
+    monkeypatch.setattr(component_cells, "MAX_SEPARATORS_PER_ROW", 1e-3)
+    assert component_cells.train_components(bank[0], bank[0], 1) is None
+    assert component_cells.train_components(bank[0], bank[0], 1, sampled_share=1e-3 / 4)

@@ -46,15 +46,18 @@ _ASSIGNMENT_ROW_COUNT = 2**16
 _SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions
 
 
-def train_router(vectors: Vectors, shard_count: int, thread_count: int) -> Router:
+def train_router(
+    vectors: Vectors, shard_count: int, thread_count: int, sampled_share: float = 1.0
+) -> Router:
     """Return a router that keeps each cluster that the search index finds in one shard.
 
     The fragments of a cut cluster are too small for an index to model, and every query scans them.
+    `vectors` are a random `sampled_share` of the bank.
     """
     centers = None
     if shard_count > 1 and len(vectors):
         rows = select_largest_stratum(vectors)
-        centers = train_partition(rows, np.inf, thread_count)[0].get_sites()
+        centers = train_partition(rows, np.inf, thread_count, None, sampled_share)[0].get_sites()
     return Router.train(vectors, shard_count, thread_count, centers)
 
 
@@ -118,10 +121,12 @@ class LayoutWriter:
 
     def create_layout(self, row_ids: VectorIds) -> BankLayout:
         """Train a router on the rows and index every shard."""
+        sample_ids = self._sample_ids(row_ids, len(row_ids))
         router = train_router(
-            self._read_vectors(self._sample_ids(row_ids, len(row_ids))),
+            self._read_vectors(sample_ids),
             self._part_type.shard_count,
             self._thread_count,
+            len(sample_ids) / max(len(row_ids), 1),
         )
         shard_ids = self._split_rows(router, row_ids)
         shards = tuple(self.index_shard(ids, row_ids) for ids in shard_ids)

@@ -24,6 +24,7 @@ from refbank.search.cpu.format.stored_arrays import (
     split_numbered_arrays,
 )
 from refbank.search.cpu.format.subindex import (
+    MergeLimits,
     Subindex,
     collect_rows,
     list_segments,
@@ -37,6 +38,9 @@ from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
 # An index with a source adds, merges or retrains at most this much at once: the larger of a share
 # of its rows, and a size that is too small to matter.
 UPDATE_ROW_SHARE, MIN_UPDATE_BYTES = 1 / 16, 32 * 2**20
+# Such an index serves many parts for each update, and each segment slows them by about 4%. It
+# therefore encodes a segment with less than this share of its rows again, with the added rows.
+MIN_SEGMENT_SHARE = 1 / 64
 
 
 class ExactIndex:
@@ -253,10 +257,11 @@ class ExactIndex:
         thread_count: int,
         cancellation: Cancellation,
     ) -> ExactIndex:
-        size = self.row_count + len(row_ids) + 1
+        size, min_size = self.row_count + len(row_ids) + 1, 0
         if self._source is not None:
+            min_size = int(MIN_SEGMENT_SHARE * size)
             size = int(max(UPDATE_ROW_SHARE * size, MIN_UPDATE_BYTES / (4 * self.dimension)))
-        index, updater = self, Updater(thread_count, size, cancellation)
+        index, updater = self, Updater(thread_count, MergeLimits(min_size, size), cancellation)
         for start in range(0, max(len(row_ids), 1), size):
             ids = row_ids[start : start + size]
             if vectors is None:

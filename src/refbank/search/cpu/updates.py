@@ -9,7 +9,7 @@ import numpy as np
 
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.subindex import (
-    SIZE_RATIO,
+    MergeLimits,
     Subindex,
     collect_rows,
     group_subindexes,
@@ -52,10 +52,10 @@ def _select_rows(vectors: Vectors, row_ids: VectorIds, rows: Indices) -> tuple[V
 
 @dataclass(frozen=True)
 class Updater:
-    """Merges or retrains at most `max_row_count` rows at once, which bounds its memory."""
+    """Merges or retrains at most `limits.max_row_count` rows at once, which bounds its memory."""
 
     thread_count: int
-    max_row_count: float
+    limits: MergeLimits
     cancellation: Cancellation
 
     def add_rows(
@@ -78,20 +78,19 @@ class Updater:
         segments = list_segments(subindexes)
         row_count = len(row_ids) + sum(subindex.live_count for subindex in subindexes)
         is_outdated = 2 * segments[0].live_count < max(row_count, len(segments[0].row_ids))
-        if is_outdated and row_count <= self.max_row_count:
+        if is_outdated and row_count <= self.limits.max_row_count:
             rows = collect_rows(segments, vectors, row_ids, self.cancellation)
             return build_subindexes(*rows, self.thread_count)
         spread = float(np.median(subindexes[0].partition.cells["typical_radius"]))
         is_duplicate = label_duplicates(vectors, spread) > 0
         ordinary_rows = _select_rows(vectors, row_ids, np.flatnonzero(~is_duplicate))
         subindexes[0], unfit_vectors, unfit_ids = subindexes[0].add_rows(
-            *ordinary_rows, self.thread_count, self.max_row_count, self.cancellation
+            *ordinary_rows, self.thread_count, self.limits, self.cancellation
         )
         vectors = np.concatenate([unfit_vectors, vectors[is_duplicate]])
         row_ids = np.concatenate([unfit_ids, row_ids[is_duplicate]])
-        while len(subindexes) > 1 and subindexes[-1].live_count < SIZE_RATIO * len(row_ids):
-            if subindexes[-1].live_count + len(row_ids) > self.max_row_count:
-                break
+        limits = self.limits._replace(min_row_count=0)  # Training costs far more than encoding.
+        while len(subindexes) > 1 and limits.permit_merge(subindexes[-1].live_count, len(row_ids)):
             merged = subindexes.pop().segments
             vectors, row_ids = collect_rows(merged, vectors, row_ids, self.cancellation)
         return subindexes + build_subindexes(vectors, row_ids, self.thread_count)

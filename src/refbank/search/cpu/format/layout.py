@@ -127,6 +127,18 @@ SEPARATORS = StructType(
     normals=CPointer(uint8),  # [component][cell / 16][width / 4][16][4]
     scales=CPointer(float32),  # [component][cell]; shortens a normal to a length of at most 1
 )
+# Derived from a partition, and not stored; see `coarse_bases.py`. A cell's codes are its basis as
+# uint8 [rank / 16][width / 4][16][4], and then its normal: the center's offset outside that basis.
+COARSE_CELL = StructType(
+    "CoarseCell",
+    start=int64,  # of its codes; -1 if it has no basis, or one of full rank
+    scale=float32,  # of the basis, rounded up by its error
+    norm_factor=float32,  # of a query's squared norm; below 1 by that error
+    normal_scale=float32,
+    normal_error=float32,
+    normal_square=float32,  # a lower bound
+)
+COARSE_BASES = StructType("CoarseBases", cells=COARSE_CELL, codes=CPointer(uint8))
 SUBINDEX = StructType(
     "Subindex",
     partition=PARTITION,
@@ -140,6 +152,9 @@ SUBINDEX = StructType(
     has_separators=int64,  # If so, they replace the balls, and `radii` is zero.
     separators=SEPARATORS,
     supports=CPointer(float32),  # [component][cell]; covers every segment
+    coarse_number=int64,  # among the search's subindexes with `coarse_bases`, or -1
+    coarse_bases=COARSE_BASES,
+    residual_radii=CPointer(float32),  # per cell, with `coarse_bases`; covers every segment
 )
 HOMES = StructType(
     "Homes",

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import CenterCodes
+from refbank.search.cpu.format.coarse_bases import encode_coarse_bases
 from refbank.search.cpu.format.layout import (
     CELL,
     HEAD_AXES,
@@ -139,6 +140,13 @@ class Partition:
             centers=self.centers,
             bases=self.bases,
         )
+
+    @cached_property
+    def coarse_bases(self) -> Struct | None:
+        if self.separators:  # They leave few cells that these would rule out.
+            return None
+        offsets = self.centers.astype(np.float64) - self.center_codes.origin
+        return encode_coarse_bases(self.cells, self.bases, offsets)
 
     def measure_rows(
         self, vectors: Vectors, row_indices: Indices, labels: Indices, thread_count: int

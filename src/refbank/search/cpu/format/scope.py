@@ -25,10 +25,13 @@ class Scope:
     def __init__(self, subindexes: Sequence[Subindex]) -> None:
         self.partitions = [subindex.partition for subindex in subindexes]
         self.rows = ScopeRows(list_segments(subindexes))
-        starts, records = iter(self.rows.starts), []
+        starts, records, coarse_count = iter(self.rows.starts), [], 0
         for subindex in subindexes:
             segments = [segment.get_fields(next(starts)) for segment in subindex.segments]
             records.append(subindex.record | {"segments": Struct(SEGMENT, segments)})
+            is_coarse = subindex.partition.coarse_bases is not None
+            records[-1]["coarse_number"] = coarse_count if is_coarse else -1
+            coarse_count += is_coarse
         self.subindexes = Struct(SUBINDEX, records)
         self.column_counts = [subindex.column_count for subindex in subindexes]
         self.cell_count = sum(len(partition.cells) for partition in self.partitions)
@@ -37,6 +40,7 @@ class Scope:
             self.partitions[0].width,
             sum(self.column_counts),
             max(subindex.plane_column_count for subindex in subindexes),
+            coarse_count,
         )
         self.homes, self.query_count = NO_HOMES, 0
         self.home_lock = threading.Lock()  # held for good by the thread that measures the homes

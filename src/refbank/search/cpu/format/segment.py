@@ -104,6 +104,15 @@ class Segment:
     def live_count(self) -> int:
         return int(np.bitwise_count(self.live_masks.view(np.uint64)).sum())
 
+    def measure_residual_radii(self) -> NDArray[np.float32]:
+        """Return for each cell an upper bound on its rows' distances to its subspace."""
+        highs = self.boxes.reshape(-1, BOX_AXES, 2, BOX_LANES)[:, -1, 1]
+        block_highs = highs.max(axis=1, initial=0, where=highs != np.inf)
+        radii, is_used = np.zeros_like(self.radii), self.chunks["leaf_count"] > 0
+        first_blocks = self.chunks["box_start"][is_used] // BOX_BLOCK_SIZE
+        radii[is_used] = np.maximum.reduceat(block_highs, first_blocks)
+        return radii
+
     def get_live_positions(self) -> Indices:
         """Return the positions of the rows that have not been removed."""
         bits = np.flatnonzero(np.unpackbits(self.live_masks.view(np.uint8), bitorder="little"))

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from refbank.forks import cached_property
 from refbank.search.cpu.format.layout import (
+    COARSE_BASES,
     LEAF_ROWS,
     PLANES,
     SEPARATORS,
@@ -26,6 +27,17 @@ from refbank.vectors import VectorIds, Vectors
 # A segment or subindex is this many times smaller than its predecessor, or is merged with it.
 SIZE_RATIO = 4
 MAX_OUTLIER_ROWS = 4096
+
+
+class MergeLimits(NamedTuple):
+    """Parts below `min_row_count` are merged with any added rows, and none beyond the maximum."""
+
+    min_row_count: int
+    max_row_count: int
+
+    def permit_merge(self, row_count: int, added_count: int) -> bool:
+        is_small = row_count < max(SIZE_RATIO * added_count, self.min_row_count)
+        return is_small and added_count > 0 and row_count + added_count <= self.max_row_count
 
 
 @dataclass(frozen=True, eq=False)
@@ -79,13 +91,16 @@ class Subindex:
 
     @cached_property
     def record(self) -> dict[str, Any]:
-        """The fields of `layout.SUBINDEX`, except for `segments`."""
+        """The fields of `layout.SUBINDEX`, except for `segments` and `coarse_number`."""
         center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
         row_radii = np.max([segment.radii for segment in self.segments], axis=0)
         if not separators:
             radii[: len(row_radii)] = row_radii + center_codes.errors
         supports = [segment.supports for segment in self.segments if segment.supports is not None]
+        coarse_bases, residual_radii = self.partition.coarse_bases, np.empty(0, np.float32)
+        if coarse_bases is not None:
+            residual_radii = np.max([s.measure_residual_radii() for s in self.segments], axis=0)
         return {
             "partition": self.partition.struct,
             "center_codes": center_codes.struct,
@@ -97,6 +112,8 @@ class Subindex:
             "has_separators": separators is not None,
             "separators": separators.struct if separators else Struct(SEPARATORS, []),
             "supports": np.max(supports, axis=0) if supports else np.empty(0, np.float32),
+            "coarse_bases": coarse_bases or Struct(COARSE_BASES, []),
+            "residual_radii": residual_radii,
         }
 
     def add_rows(
@@ -104,19 +121,18 @@ class Subindex:
         vectors: Vectors,
         row_ids: VectorIds,
         thread_count: int,
-        max_row_count: float,
+        merge_limits: MergeLimits,
         cancellation: Cancellation,
     ) -> tuple[Subindex, Vectors, VectorIds]:
         """Return the subindex with the rows that fit its cells, and the rows that need other cells.
 
-        The new last segment absorbs smaller added segments, whose rows may be returned too, up to
-        `max_row_count` rows in all.
+        The new last segment absorbs smaller added segments, whose rows may be returned too.
         """
         labels, fits = self.partition.assign_rows(vectors, thread_count)
         segments = list(self.segments)
-        while len(segments) > 1 and segments[-1].live_count < SIZE_RATIO * np.count_nonzero(fits):
-            if segments[-1].live_count + len(row_ids) > max_row_count:
-                break
+        while len(segments) > 1 and merge_limits.permit_merge(
+            segments[-1].live_count, int(np.count_nonzero(fits))
+        ):
             segment = segments.pop()
             labels = np.concatenate([segment.get_labels(segment.get_live_positions()), labels])
             fits = np.concatenate([np.ones(segment.live_count, np.bool_), fits])

@@ -31,7 +31,7 @@ COMPONENT_BASIS_ROWS = 2048
 MAX_COMPONENT_RANK = 64
 MAX_PANEL_RESIDUAL_RATIO = 0.8  # A further panel must shrink the squared residual to this share.
 NORMAL_RIDGE = 0.008  # Normals avoid the axes with a variance above this, in squared radii.
-MAX_SEPARATORS_PER_ROW = 0.25  # Keeps the index within the memory budget.
+MAX_SEPARATORS_PER_ROW = 0.3  # Keeps the index within the memory budget.
 MAX_OUTLIER_FRACTION = 0.1
 # If separators leave a larger share of the cells, one cell with planes is faster.
 MAX_SEPARATOR_SURVIVAL = 0.2
@@ -41,11 +41,12 @@ SUPPORT_SAMPLE_ROWS = 256
 
 
 def train_components(
-    vectors: Vectors, queries: Vectors, thread_count: int
+    vectors: Vectors, queries: Vectors, thread_count: int, sampled_share: float = 1.0
 ) -> tuple[Partition, Indices] | None:
     """Return a partition with separators and the rows' cells, unless it would not pay.
 
-    Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows.
+    Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows. If
+    `vectors` are the `sampled_share` of a bank, the limits are those for the whole bank.
     """
     if len(vectors) < MIN_SEPARATED_ROWS:
         return None
@@ -56,7 +57,7 @@ def train_components(
     labels, _ = sites.find_nearest(vectors, thread_count)
     has_cell = np.bincount(labels, minlength=len(components.sites)) >= MIN_COMPONENT_ROWS
     cell_count = 1 + int(has_cell.sum())
-    if len(has_cell) * cell_count > MAX_SEPARATORS_PER_ROW * len(vectors):
+    if len(has_cell) * cell_count > MAX_SEPARATORS_PER_ROW * len(vectors) / sampled_share:
         return None
 
     def fit_cell(rows: Indices) -> tuple[CellModel, Matrix]:
@@ -80,7 +81,9 @@ def train_components(
     labels, _ = partition.assign_rows(vectors, thread_count)
     if np.mean(labels == 0) > MAX_OUTLIER_FRACTION:
         return None
-    if _estimate_survival(vectors, labels, separators) > MAX_SEPARATOR_SURVIVAL:
+    # The nearest rows of a sample are farther; the exponent fits samples of a quarter.
+    survival = _estimate_survival(vectors, labels, separators) * sampled_share**0.25
+    if survival > MAX_SEPARATOR_SURVIVAL:
         return None
     return partition, labels
 

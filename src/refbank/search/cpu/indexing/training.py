@@ -47,11 +47,16 @@ BASIS_COST_PER_ROW = 3000
 
 
 def train_partition(
-    vectors: Vectors, query_count: float, thread_count: int, query_sample: Vectors | None = None
+    vectors: Vectors,
+    query_count: float,
+    thread_count: int,
+    query_sample: Vectors | None = None,
+    sampled_share: float = 1.0,
 ) -> tuple[Partition, Indices, Indices]:
     """Return a partition of at least one row for `query_count` queries, and two labels per row.
 
     The first is its cell. The second is its cluster if that cell should get planes, otherwise 0.
+    `vectors` may be a random `sampled_share` of the rows that the cells are meant for.
     """
     row_count, dimension = vectors.shape
     labels = clusters = np.zeros(row_count, np.int64)
@@ -60,7 +65,7 @@ def train_partition(
     with limit_blas_threads():
         if query_count > MIN_PLANE_QUERIES:
             queries = vectors if query_sample is None else query_sample
-            if result := train_components(vectors, queries, thread_count):
+            if result := train_components(vectors, queries, thread_count, sampled_share):
                 return *result, clusters
         if query_count > CLUSTERING_COST_PER_ROW:
             labels, clusters = find_cells(vectors, query_count, thread_count)

@@ -32,8 +32,9 @@ from refbank.search.cpu.query.boxes import (
 )
 from refbank.search.cpu.query.reach import update_box_limit, update_reach
 from refbank.search.cpu.query.refinement import encode_offset
-from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND
+from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND, NEAREST_ROUND
 from refbank.search.cpu.query.stages import get_slot_codes
+from refbank.search.cpu.query.subspaces import MIN_TESTED_MEMBERS, select_members
 from refbank.search.cpu.query.workspace import (
     get_slot_stage,
 )
@@ -150,13 +151,20 @@ def prepare_slots(
     workspace, round_index = search.workspace, search.schedule.round_index
     subindex, cell_index, slot_end = search.subindexes[active.subindex], int64(active.cell), start
     partition, segment = subindex.partition, subindex.segments[0]
-    for first in range(start, end, TILE_ROWS):
+    member_end = end
+    member_count = search.schedule.split_member_count if is_split else end
+    has_bounds = round_index > NEAREST_ROUND and not search.is_seed_only
+    if has_bounds and subindex.coarse_number >= 0 and member_count >= MIN_TESTED_MEMBERS:
+        member_end = start + select_members(
+            search, subindex, cell_index, members + start, end - start
+        )
+    for first in range(start, member_end, TILE_ROWS):
         if poll_cancellation(search):
             return start
-        count, tile = min(TILE_ROWS, end - first), members + first
+        count, tile = min(TILE_ROWS, member_end - first), members + first
         project_rows(partition, cell_index, search.patches, tile, count, workspace.projection)
         for tile_row in range(count):
-            if first + TILE_ROWS + tile_row < end:
+            if first + TILE_ROWS + tile_row < member_end:
                 patch = search.patches + tile[TILE_ROWS + tile_row] * search.dimension
                 prefetch_bytes(patch, 4 * search.dimension)
             if round_index == HOME_ROUND:
@@ -167,7 +175,7 @@ def prepare_slots(
                 query.exclusion_radius -= row.norm
             workspace.slots[slot_end].query = tile[tile_row]
             slot_end += _add_slot(search, subindex, cell_index, tile_row, slot_end)
-    workspace.counters.projections += end - start
+    workspace.counters.projections += member_end - start
     workspace.counters.slots += slot_end - start
     if slot_end > start and segment.chunks[cell_index].leaf_count:
         has_planes = _has_planes(subindex, cell_index, 0)

@@ -17,6 +17,7 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.format.separators import bound_cells
 from refbank.search.cpu.query.schedule import count_threads
+from refbank.search.cpu.query.subspaces import encode_queries
 from refbank.search.cpu.query.workspace import (
     MEMBER_WORDS,
 )
@@ -118,6 +119,8 @@ def _score_cells(search: StructPointer, start: int, end: int) -> None:
             bound_cells(search, subindex, queries, end - start, target)
         else:
             _score_balls(search, subindex, queries, end - start, target)
+        if subindex.coarse_number >= 0 and not search.is_seed_only:
+            encode_queries(search, subindex, queries, end - start)
         target = target + subindex.center_codes.block_count * LEAF_ROWS
     for position in range(start, end):
         scores = shared.center_scores + position * column_count

@@ -124,6 +124,10 @@ SLOT_TABLE = StructType(
 ACTIVE_CELL = StructType(
     "ActiveCell", subindex=int32, cell=int32, column=int32, is_seed_only=int32, cost=int64
 )
+# A query's int8 offset from a subindex's origin, whose decoded `square` and `norm` these are.
+COARSE_QUERY = StructType(
+    "CoarseQuery", scale=float32, bias=int32, square=float32, norm=float32, error=float32
+)
 # What the threads of a search share. A column is a cell of any subindex, and a position is an index
 # into `open_queries`.
 SHARED = StructType(
@@ -137,6 +141,8 @@ SHARED = StructType(
     split_cells=ACTIVE_CELL,  # each is searched by all threads
     split_members=CPointer(int64),  # the queries of the current split cell
     slot_table=SLOT_TABLE,
+    coarse_queries=COARSE_QUERY,  # [coarse number][query]; set for the open queries
+    coarse_codes=CPointer(int8),
 )
 # The progress of a search. All fields are int64; see `schedule.py` for the first five.
 SCHEDULE = StructType(
@@ -243,7 +249,7 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_workspace(
-    width: int, column_count: int, plane_column_count: int, query_count: int
+    width: int, column_count: int, plane_column_count: int, coarse_count: int, query_count: int
 ) -> Struct:
     stage_bytes = MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width
     candidate_count = CANDIDATE_THRESHOLD + query_count * LEAF_ROWS
@@ -266,6 +272,8 @@ def _allocate_workspace(
         split_cells=ACTIVE_CELL.allocate(column_count),
         split_members=allocate_aligned(query_count + 1, np.int64),
         slot_table=table,
+        coarse_queries=COARSE_QUERY.allocate(coarse_count * query_count),
+        coarse_codes=allocate_aligned(coarse_count * query_count * width, np.int8),
     )
     return create_struct(
         WORKSPACE,

@@ -223,3 +223,27 @@ def multiply_nibbles(typing_context: Any, nibbles: Any, query: Any, half_width: 
         return _emit_lane_sum(builder, builder.add(*map(builder.load, sums)))
 
     return types.int32(nibbles, query, types.int64), generate_code
+
+
+@intrinsic
+def multiply_bytes(typing_context: Any, row: Any, query: Any, bias: Any, width: Any) -> Any:
+    """Return the dot product of the uint8 `row`, less 128, with the int8 `query`.
+
+    `bias` is -128 times the sum of `query`, and `width` is a multiple of 64.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        sums = cgutils.alloca_once_value(builder, _REGISTER(None))
+        loop = cgutils.for_range_slice(builder, INT64(0), values[3], INT64(4 * REGISTER_LANES))
+        with loop as (offset, _):
+            elements, codes = (
+                emit_load(builder, builder.gep(pointer, [offset]), _REGISTER)
+                for pointer in values[:2]
+            )
+            if INSTRUCTION_SET == "arm_dot_product":
+                elements = builder.xor(elements, _SIGN_BITS)
+            builder.store(_emit_multiply_add(builder, builder.load(sums), elements, codes, 8), sums)
+        total = _emit_lane_sum(builder, builder.load(sums))
+        return total if INSTRUCTION_SET == "arm_dot_product" else builder.add(total, values[2])
+
+    return types.int32(row, query, types.int32, types.int64), generate_code

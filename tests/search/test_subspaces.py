@@ -4,15 +4,17 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search import ExactIndex, compile_kernels, compute_distances, search_indexes
 from refbank.search.cpu.format.partition import CellModel, Partition
 from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.workspace import collect_counters
+from refbank.system.blas import limit_blas_threads
 
 CELL_COUNT, CELL_ROWS, DIMENSION = 12, 100, 171
 
 
+@limit_blas_threads()
 def build_bank(scale, offset, noise):
     """Return an index of overlapping cells with exact bases, its rows, and a normal of each."""
     rng, models, rows, normals = np.random.default_rng(0), [], [], []
@@ -49,6 +51,7 @@ def test_patch_straight_above_a_row_keeps_its_cell(scale, offset, noise):
 
 def test_few_patches_are_projected_into_other_cells():
     index, rows, _ = build_bank(1, 0, 0.05)
+    compile_kernels()  # Its check projects patches too.
     collect_counters()
     result = search_indexes([index], rows, upper_bounds=np.full(len(rows), 0.3))
     assert_array_equal(result[1], np.arange(len(rows)))

@@ -54,7 +54,7 @@ class SummaryLoad:
             created = self._client.get_part_type(
                 part_type.name, timeout_seconds=CALL_TIMEOUT_SECONDS
             )
-            row_count *= created.capacity // part_type.capacity
+            row_count *= max(created.capacity // part_type.capacity, 1)
         vectors = part_type.sample_vectors(rng, row_count)
         if rng.random() < 0.2:  # Rows that are repeated, within and between contributions.
             earlier = [u.vectors[:3] for u, _ in self._acknowledged if u.part_type == part_type]

@@ -32,5 +32,9 @@ of rows read for a part. Every result had the bits of the resident search.
 With a tenth of the rows replaced, resident rows took 1.31, 1.33 and, for tiles, 1.43 B. The resident
 search took 0.99, 0.99 and 0.97 times the CPU of 0f6ea23 on those three, alternating in one process.
 
+Replacing a fifth of a 1M-row shard took 1.9 s, and at its peak 0.19 B more than it kept (0.07 B with
+resident rows). On 117,600 rows of 1,536 dimensions, made of six shifted copies of tile features, one
+part read 6,607 rows at 0.18 B, and 1,386 at 0.43 B.
+
 With deferral forced on, in both residencies, the existing exactness tests passed. Four that count
 work did not: far patches need 1.7 times the refinements, and reads come in up to one more slice.

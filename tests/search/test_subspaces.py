@@ -5,6 +5,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from refbank.search import ExactIndex, compile_kernels, compute_distances, search_indexes
+from refbank.search.cpu.format.layout import CODE_OFFSET
 from refbank.search.cpu.format.partition import CellModel, Partition
 from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.subindex import Subindex
@@ -64,3 +65,25 @@ def test_added_rows_widen_a_cell():
     index = index.update(added[::3], len(rows) + np.arange(len(rows) // 3), [])
     assert [len(subindex.segments) for subindex in index._subindexes] == [2]
     assert not search_indexes([index], added[::3], upper_bounds=np.zeros(len(rows) // 3))[0].any()
+
+
+def test_coarse_distance_of_a_point_in_the_subspace_is_not_positive():
+    """The rows' own margins would hide a missing one of the bases from the searches above."""
+    index, rows, _ = build_bank(1, 0, 0)
+    partition = index._subindexes[0].partition
+    coarse_bases, width = partition.coarse_bases, partition.width
+    codes = coarse_bases.get_field("codes").astype(np.float64) - CODE_OFFSET
+    offsets = np.pad(rows, [(0, 0), (0, width - DIMENSION)]) - partition.center_codes.origin
+    for cell, rank, points in zip(
+        coarse_bases.get_field("cells"),
+        partition.cells["rank"],
+        np.split(offsets, CELL_COUNT),
+        strict=True,
+    ):
+        panels, normal = np.split(codes[cell["start"] :][: (rank + 1) * width], [rank * width])
+        axes = panels.reshape(-1, width // 4, 16, 4).transpose(0, 2, 1, 3).reshape(rank, width)
+        norms = np.linalg.norm(points, axis=1)
+        squares = cell["norm_factor"] * norms**2 + cell["normal_square"]
+        squares -= np.square(cell["scale"] * points @ axes.T).sum(axis=1)
+        squares -= 2 * (cell["normal_scale"] * points @ normal + cell["normal_error"] * norms)
+        assert (squares <= 0).all()

@@ -20,7 +20,11 @@ With a tenth of the rows in four added segments, the scans rose by 22% but the t
 | No box for an only group, for a chunk of up to 4.6 KB, or at a patch's home; live masks and the next patches are prefetched | 0.87x | 0.94x | 1.00x; 0.96x |
 
 An index with a row source now also merges segments below 1/64 of its rows with each update. That
-saves up to two segments, at an estimated 4% each; it was not timed alone.
+saves up to two segments. The same rows cost `clustered` 1.21 to 1.26x its base's time in two added
+segments, which matches their 1.24x scans, and about 1.4x in four.
+
+All changes together, against 0f6ea23: `clustered` 1.00x and `overlapping` 0.95x; with four added
+segments, 0.89x and 0.94x.
 
 ## The router cut banks of over 360 components
 

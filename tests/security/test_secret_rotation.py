@@ -1,6 +1,6 @@
 """Takes the secret of release 0.2.0 off a running cluster's scoring-only nodes.
 
-With REFBANK_PREVIOUS_RELEASE set to the src/ of a 0.2.0 checkout, the nodes first run that release.
+With REFBANK_PREVIOUS_RELEASE set to the src/ of a 0.3.0 checkout, the nodes first run that release.
 """
 
 import contextlib

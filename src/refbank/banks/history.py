@@ -124,7 +124,6 @@ class History:
         self._withdrawal_versions: dict[str, int] = {}  # by withdrawal ID
         self._withdrawing_versions: dict[int, list[int]] = {}  # by first vector ID
         self.retracted_version = 0  # the newest version that applies a retraction or a withdrawal
-        self.retracted_row_count = 0  # of all retracted contributions
 
     # The log
 
@@ -161,7 +160,6 @@ class History:
         table, item = self._contributions.rows, frame.digests
         if indices := frame.retracted_indices:
             table["retracted_version"][indices] = self.retracted_version = item.version
-            self.retracted_row_count += int(table["row_count"][indices].sum())
         for withdrawal_id, index in frame.withdrawals:
             self._withdrawal_versions[withdrawal_id] = self.retracted_version = item.version
             first_vector_id = int(table["first_vector_id"][index])

@@ -83,13 +83,6 @@ def print_index(index: BackupIndex, as_json: bool) -> None:
         print_table(("part type", "version", "digest"), rows)
 
 
-def _list_receipt_keys(client: Client) -> tuple[str, ...]:
-    try:
-        return tuple(client.list_receipt_keys())
-    except NotFoundError:  # A node of release 0.2.0 signs no receipts.
-        return ()
-
-
 def _list_tombstones(client: Client) -> tuple[Tombstone, ...]:
     try:
         return tuple(client.list_deleted_part_types())
@@ -220,7 +213,7 @@ def run_backup_command(
             credentials=credentials,
             authority_digest=read_authority_digest(config),
             cluster=identity,
-            receipt_keys=_list_receipt_keys(client),
+            receipt_keys=tuple(client.list_receipt_keys()),
             tombstones=tombstones,
             deleted_entries=() if prune_deleted else tuple(deleted),
         )

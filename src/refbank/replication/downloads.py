@@ -54,7 +54,7 @@ class RemoteBlob:
     url: str
     path: str
     max_bytes: int
-    size: int | None = None  # known after the first response, except from release 0.2.0
+    size: int | None = None  # known after the first response that has a Content-Range
 
     async def read_chunks(self, start: int, stop: int | None = None) -> AsyncGenerator[bytes]:
         """Yield the bytes from `start` to `stop` or the end. `start` must be below the size."""
@@ -66,7 +66,7 @@ class RemoteBlob:
             timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
             idle_timeout_seconds=_IDLE_TIMEOUT_SECONDS,
         ) as response:
-            position = 0  # A node of release 0.2.0 ignores the range.
+            position = 0  # HTTP lets a server or a proxy ignore the range.
             if match := _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", "")):
                 position, self.size = int(match[1]), int(match[2])
             if position > start or (self.size or 0) > self.max_bytes:

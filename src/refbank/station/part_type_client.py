@@ -78,11 +78,8 @@ class PartTypeClient:
                 after_version=after_version,
                 timeout_seconds=self.timeout_seconds,
             )
-        except NotFoundError as error:
-            raise UnavailableError(
-                f"a node of release 0.2.0 cannot list unpublished retractions ({error}); "
-                "upgrade the cluster"
-            ) from error
+        except NotFoundError as error:  # A restore has not yet created the part type.
+            raise UnavailableError(f"cannot list the station's retractions: {error}") from error
 
     def list_removed_ids(self, after_version: int, version: int) -> VectorIds:
         return self.client.list_removed_vector_ids(

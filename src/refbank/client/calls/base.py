@@ -34,8 +34,8 @@ class BaseCalls:
     async def get_cluster_identity(self) -> ClusterIdentity | None:
         """Return the identity of the cluster that has answered this client. Sends no request.
 
-        None before the first answer, and while only nodes of release 0.2.0 have answered. A client
-        moves on to a cluster that was restored from this one, and refuses every other.
+        None before the first answer. A client moves on to a cluster that was restored from this
+        one, and refuses every other.
         """
         return self._connection.cluster.identity
 

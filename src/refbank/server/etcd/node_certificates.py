@@ -19,9 +19,8 @@ from aiohttp import web
 from blake3 import blake3
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-from cryptography.x509.oid import NameOID
 
-from refbank.errors import NotFoundError, RefbankError
+from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.concurrency import SingleFlight
@@ -48,7 +47,6 @@ class NodeCertificates:
         self._config, self._transport, self._get_members = config, transport, get_members
         self._own_digests = {_read_key_digest(config.certificate)}
         self._digests = {config.node_id: self._own_digests}  # by node ID
-        self._ids_without_tls: set[str] = set()  # see _look_up_node
         self._lookups = SingleFlight()
         self._last_refused_digest = ""
 
@@ -69,8 +67,6 @@ class NodeCertificates:
 
     async def _look_up_node(self, member: Member) -> None:
         """Ask `member` for its keys, or else read one from a TLS handshake with it."""
-        self._ids_without_tls.discard(member.node_id)
-        url = member.etcd_peer_url  # It is served even while the node's process is paused.
         try:
             self._digests[member.node_id] = await self._transport.request_json(
                 member.url,
@@ -80,16 +76,9 @@ class NodeCertificates:
                 timeout_seconds=_LOOKUP_TIMEOUT_SECONDS,
             )
             return
-        except NotFoundError:  # The node runs release 0.2.0.
-            if member.url.startswith("https:"):
-                url = member.url
-            else:
-                # In a loopback cluster it may have no TLS port. Until it is upgraded, it is also
-                # recognized by the common name that `cluster init` wrote.
-                self._ids_without_tls.add(member.node_id)
         except RefbankError as error:
             logger.debug("node %s did not report its keys: %s", member.node_id, error)
-        if url is not None:
+        if (url := member.etcd_peer_url) is not None:  # Served even while the node is paused.
             with contextlib.suppress(OSError):
                 await self._read_served_key(member.node_id, url)
 
@@ -105,7 +94,6 @@ class NodeCertificates:
             return False
         if self._is_known_key(digest):
             return True
-        names = {a.value for a in certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)}
         lookups = {
             self._lookups.start_task(m.node_id, functools.partial(self._look_up_node, m))
             for m in self._get_members()
@@ -113,7 +101,7 @@ class NodeCertificates:
         }
         while lookups:
             _, lookups = await asyncio.wait(lookups, return_when=asyncio.FIRST_COMPLETED)
-            if self._is_known_key(digest) or names & self._ids_without_tls:
+            if self._is_known_key(digest):
                 return True
         if digest != self._last_refused_digest:
             logger.warning(

@@ -6,7 +6,7 @@ import asyncio
 import random
 from collections.abc import Iterable, Mapping, Sequence
 
-from refbank.errors import NotFoundError, RefbankError
+from refbank.errors import RefbankError
 from refbank.protocol.identity import (
     CLUSTER_ID_HEADER,
     ClusterIdentity,
@@ -19,7 +19,7 @@ from refbank.protocol.transport import ClusterGuard, ForeignNodeError, Transport
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.config import NodeConfig
 from refbank.server.identity.join_decision import IdentityReport
-from refbank.server.identity.label import derive_upgraded_identity, load_identity
+from refbank.server.identity.label import load_identity
 
 IDENTITY_PATH = "/internal/identity"
 POLL_TIMEOUT_SECONDS = 2.0
@@ -75,8 +75,6 @@ class IdentityPoller:
                 headers=headers,
                 timeout_seconds=POLL_TIMEOUT_SECONDS,
             )
-        except NotFoundError:  # a node of release 0.2.0 that has accepted this node's token
-            return IdentityReport(identity=derive_upgraded_identity(self._config))
         except RefbankError:
             return None
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from refbank.banks.contributions import read_contribution
-from refbank.errors import ConflictError, NotFoundError
+from refbank.errors import ConflictError
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
@@ -128,10 +128,7 @@ class Orphans:
         """Ask every live storage node whose disk works."""
 
         async def request_orphans(member: Member) -> EntriesByPartType:
-            try:
-                body = await self._peers.call_peer(member, "GET", ORPHANS_PATH)
-            except NotFoundError:  # a node of an earlier release
-                return {}
+            body = await self._peers.call_peer(member, "GET", ORPHANS_PATH)
             return msgspec.json.decode(body, type=EntriesByPartType)
 
         members = [

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.errors import InvalidInputError
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
 from refbank.station.contributions.database import Database
@@ -79,10 +78,7 @@ def _find_nearest_rows(
             patches[is_near], first.version, first.vector_ids[is_near]
         )
         excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
-        try:
-            third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
-        except InvalidInputError:  # A node of release 0.1.0 excludes only one row.
-            third = second
+        third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
         second_ids[is_near] = second.vector_ids
         fallback_distances[is_near] = compute_fallback_distances(
             second.distances, third.distances, threshold

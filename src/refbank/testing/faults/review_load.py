@@ -33,7 +33,7 @@ def approve_healthy_uploads(
     client: RecordingClient, part_type: WorkloadPartType, timeout_seconds: float
 ) -> list[Receipt]:
     """Screening holds a few healthy uploads, because the workload's banks are small."""
-    with contextlib.suppress(NotFoundError):  # A node of release 0.2.0 cannot review.
+    with contextlib.suppress(NotFoundError):  # A restore can remove the part type or an upload.
         held = client.list_held_contributions(part_type.name, timeout_seconds=timeout_seconds)
         return [
             client.approve_contribution(

@@ -74,8 +74,10 @@ def test_upper_bounds_exclude_farther_rows(cluster):
         (HEADER | {"part_type": "../p"}, BANK.tobytes(), "invalid_input"),
         (HEADER | {"part_type": "q"}, BANK.tobytes(), "not_found"),
         (HEADER | {"query": {"min_version": 2}}, BANK.tobytes(), "unavailable"),
+        (HEADER | {"has_bounds": True}, BANK.tobytes() + np.full(4, np.nan).data, "invalid_input"),
+        (HEADER, BANK.tobytes() + bytes(4), "invalid_input"),
     ],
-    ids=range(9),
+    ids=range(11),
 )
 def test_refusal_leaves_the_connection_usable(cluster, header, body, code):
     with open_stream(cluster) as stream:

@@ -116,6 +116,25 @@ def test_merged_parts_get_their_own_results_also_beside_an_endless_one(node, mon
             node.check_next_outcome()
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"top_count": 1},
+        {"sufficient_distance": 0.5},
+        {"upper_bounds": np.ones(800)},
+        {"excluded_ids": np.zeros((800, 1), np.int64)},
+        {"indexes": ["another version"]},
+    ],
+    ids=lambda options: next(iter(options)),
+)
+def test_only_full_searches_of_the_same_indexes_share_a_merge_key(options):
+    common = {"account_key": ("s", "live"), "indexes": ["version"], "patches": PARTS[0]}
+    first, second, other = (
+        SearchJob(**common | overrides, deliver_outcome=None) for overrides in ({}, {}, options)
+    )
+    assert first.merge_key == second.merge_key != other.merge_key
+
+
 @pytest.mark.parametrize("top_count", [None, 5])
 def test_joined_merged_and_cancelled_searches_leave_the_others_exact(node, top_count, monkeypatch):
     monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)

@@ -80,13 +80,15 @@ class Scenario:
         for index in range(STATION_COUNT):
             station_id = f"p01-s{index:02}"
             # The first station scores on its own replica, and the others on the cluster.
-            token = self._client.create_credential(
-                "station", station_id, may_replicate=index == 0
-            ).token
+            token = self._client.create_credential("station", station_id, may_replicate=True).token
             client = resources.enter_context(RecordingClient(self._cluster.endpoints, token))
             client.uploads = self._uploads
             station = Station(
-                client, PART_TYPE, station_id=station_id, state_directory=directory / station_id
+                client,
+                PART_TYPE,
+                station_id=station_id,
+                state_directory=directory / station_id,
+                scoring="cluster" if index else "auto",
             )
             self._stations.append(resources.enter_context(station))
 

@@ -9,6 +9,8 @@ import pytest
 
 from refbank.banks.shards import load_shard, write_base, write_delta
 from refbank.errors import InvalidInputError
+from refbank.replication.row_files import RowFiles
+from refbank.replication.shard_loading import open_shard
 from refbank.replication.subscriber import LoadedVersion
 from refbank.search import ExactIndex
 from refbank.server.scoring.replica import BankReplica
@@ -33,13 +35,18 @@ async def test_current_version_never_decreases(nodes):
     assert replica.current.manifest.version == 2
 
 
-def test_shard_does_not_extend_the_shard_of_an_abandoned_draft(tmp_path, create_rows):
+def open_row_files(blobs, layout, previous=None):
+    return open_shard(RowFiles(blobs), layout, previous)
+
+
+@pytest.mark.parametrize("load", [load_shard, open_row_files])
+def test_shard_does_not_extend_the_shard_of_an_abandoned_draft(tmp_path, create_rows, load):
     blobs, rows, no_ids = BlobStore(tmp_path), create_rows(12, 0), np.empty(0, np.int64)
     base = write_base(blobs, ExactIndex.build(rows[:10]))
     abandoned, committed = (
         write_delta(blobs, base, rows[[index]], np.array([index]), no_ids) for index in (10, 11)
     )
-    shard = load_shard(blobs, committed, load_shard(blobs, abandoned))
+    shard = load(blobs, committed, load(blobs, abandoned))
     assert shard.index.get_row_ids().tolist() == [*range(10), 11]
     with pytest.raises(InvalidInputError, match="expected row_count=12"):
-        load_shard(blobs, msgspec.structs.replace(committed, row_count=12))
+        load(blobs, msgspec.structs.replace(committed, row_count=12))

@@ -162,6 +162,9 @@ def is_ready_for_restart(client):
 
 
 def list_violations(client, stations):
+    options = {"station_id": "last", "sequence": 1, "skip_review": True}
+    receipt = client.submit_contribution(PART_TYPE, sample_part(0), **options)
+    client.wait_until_published(receipt, TIMEOUT_SECONDS)  # and so is every earlier upload
     verdicts_by_version = defaultdict(list)
     listed = Counter(r.receipt.contribution_id for r in client.list_contributions(PART_TYPE))
     for station in stations:

@@ -5,6 +5,7 @@ Run it once for each release that changes a format, and keep the earlier archive
     metadata.sqlite, node/   a one-node cluster that was killed; no keys or secrets
     backup/                  of that cluster's last version
     station/                 calibrated, with a quarantined batch and an unsent summary
+    door-station/            of a second part type: a withdrawal, a known defect and a verdict
     expected.json            what this release reported about all of them
 
 RELEASE-etcd.tar.xz:
@@ -23,6 +24,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -31,6 +33,7 @@ import numpy as np
 from refbank import Client, Station
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import HeldForReviewError
+from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 
@@ -39,12 +42,39 @@ OUTPUT_DIRECTORY = Path(__file__).parents[1] / "tests" / "compatibility"
 ETCD_CLUSTER_PORTS = (32100, 32103, 32106)
 
 
+def write_door_data(cluster: LocalCluster, directory: Path) -> dict[str, object]:
+    """Write a part type with a reused name, packs and a withdrawn approval."""
+    rng, client = np.random.default_rng(2), cluster.create_client()
+    kept, withdrawn, defect = rng.standard_normal((3, 20, 8), np.float32)
+    client.create_part_type("door", 4, 200)
+    tombstone = client.delete_part_type("door")
+    client.create_part_type("door", 8, 200)
+    with Station(client, "door", station_id="s2", state_directory=directory) as station:
+        station.add_approved_patches(kept, part_id="kept")
+        batch_id = station.add_approved_patches(withdrawn, part_id="withdrawn")
+        client.wait_until_published(*station.sync_contributions())
+        client.wait_until_retracted("door", *station.withdraw_batch(batch_id))
+        station.calibrate_threshold(kept + rng.normal(0, 0.01, (20, 20, 8)), 0.1)
+        station.add_known_defect(defect, defect_id="scratch", timeout_seconds=60)
+        assert station.inspect_part(defect, part_id="inspected", timeout_seconds=60).score
+        verdicts = station.list_verdicts()
+    while not any(cluster.get_data_directory(0).glob("part-types/door*/blobs/packs/*.pack")):
+        time.sleep(0.1)
+    return {
+        "tombstone": tombstone,
+        "kept": kept.tolist(),
+        "withdrawn_batch_id": batch_id,
+        "verdicts": verdicts,
+    }
+
+
 def write_data(cluster: LocalCluster, directory: Path) -> dict[str, object]:
     rng, client = np.random.default_rng(0), cluster.create_client()
 
     def sample_patches(count: int) -> np.ndarray:
         return rng.standard_normal((count, 8), np.float32)
 
+    door = write_door_data(cluster, directory / "door-station")
     client.create_part_type("panel", 8, 200, shard_count=2)
     with Station(
         client, "panel", station_id="s1", state_directory=directory / "station"
@@ -70,6 +100,7 @@ def write_data(cluster: LocalCluster, directory: Path) -> dict[str, object]:
         station.add_approved_patches(unsent_patches := sample_patches(1) + 30)
         station.sync_contributions(timeout_seconds=1)
         return {
+            "door": door,
             "version": manifest.version,
             "digest": manifest.digest,
             "first_receipt": receipts[0],
@@ -94,7 +125,7 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
 
 
 def write_sqlite_fixture(cluster_directory: Path, directory: Path) -> dict[str, object]:
-    with LocalCluster(cluster_directory, 1) as cluster:
+    with LocalCluster(cluster_directory, 1, environment={PACK_BLOB_COUNT_VARIABLE: "3"}) as cluster:
         expected = write_data(cluster, directory)
     asyncio.run(checkpoint_metadata(metadata_path := cluster_directory / "metadata.sqlite"))
     shutil.copy(metadata_path, directory)

@@ -32,7 +32,7 @@ from refbank.storage.sqlite_store import SqliteStore
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 
 
 def extract_archive(name, directory):
@@ -111,7 +111,7 @@ def test_shards_open_with_their_rows_on_disk(directory, expected):
 
 
 @pytest.mark.parametrize("memory_bytes", [None, 1])
-@pytest.mark.parametrize("directory", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("directory", RELEASES[2:], indirect=True)
 def test_replica_restarts_without_a_download(directory, expected, stored_cluster, memory_bytes):
     options = {"station_id": "s1", "state_directory": directory / "station", "scoring": "local"}
     options |= {"trust_stored_version": True, "replica_memory_bytes": memory_bytes}
@@ -139,6 +139,30 @@ def test_node_and_station_continue(stored_cluster, directory, expected):
         assert "incomplete" in station.inspect_part(rows[:2], timeout_seconds=60).reason
         assert client.wait_until_published(station.sync_contributions()[0]) == verdict.version + 1
         assert client.score_patches("panel", expected["unsent_patches"]).distances.tolist() == [0]
+
+
+def check_door(client, expected):
+    assert msgspec.to_builtins(client.list_deleted_part_types()) == [expected["tombstone"]]
+    assert sorted(client.export_vectors("door").tolist()) == sorted(expected["kept"])
+    vector_id = client.score_patches("door", expected["kept"]).vector_ids[7]
+    origin = client.trace_vector("door", vector_id).origin
+    assert (origin.part_id, origin.patch_index) == ("kept", 7)
+
+
+@pytest.mark.parametrize("directory", RELEASES[3:], indirect=True)
+def test_withdrawal_known_defect_and_audit_trail_are_kept(stored_cluster, directory, expected):
+    options, door = {"state_directory": directory / "door-station"}, expected["door"]
+    with (
+        stored_cluster,
+        Station(stored_cluster.create_client(), "door", station_id="s2", **options) as station,
+    ):
+        check_door(stored_cluster.create_client(), door)
+        assert msgspec.to_builtins(station.list_verdicts()) == door["verdicts"]
+        state = station.get_state()
+        assert state.withdrawn_batch_ids == [door["withdrawn_batch_id"]]
+        assert [(d.defect_id, d.is_corrupt) for d in state.known_defects] == [("scratch", False)]
+        assert station.sync_contributions() == []
+        assert station.inspect_part(door["kept"], timeout_seconds=60).score == 0
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -179,6 +203,8 @@ def test_backup_is_restored(directory, expected, tmp_path):
         )
         assert result.returncode == 0, result
         check_bank(cluster, expected)
+        if "door" in expected:
+            check_door(cluster.create_client(), expected["door"])
 
 
 @pytest.mark.parametrize("file_name", ["catalog", "progress"])

@@ -32,9 +32,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import RetractionRequest
-from refbank.protocol.stations import (
-    ReceivedReport,
-)
+from refbank.protocol.stations import ReceivedReport
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
 from refbank.station.cluster_binding import ClusterBinding
@@ -54,6 +52,7 @@ from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
 from refbank.station.inspection.threshold_rule import Calibration
+from refbank.station.options import check_inspection_options, check_limits, resolve_thread_count
 from refbank.station.part_type_binding import PartTypeBinding
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.replica import StationReplica
@@ -63,7 +62,6 @@ from refbank.station.reports import ReportSender
 from refbank.station.results import StationState, Verdict
 from refbank.station.state_directory import open_state_directory
 from refbank.station.state_reader import StateReader
-from refbank.system.cores import count_available_cores
 from refbank.vectors import convert_to_rows, quote_shape
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -73,8 +71,6 @@ DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
 INSPECTION_TIMEOUT_SECONDS = 10.0
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
-_MAX_DEFAULT_THREAD_COUNT = 4
-_MAX_THREAD_COUNT = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -133,35 +129,18 @@ class Station:
             )
         self.part_type = validate_name(part_type, "part_type")
         self.station_id = validate_name(station_id, "station_id")
-        for name, value in {
-            "replica_memory_bytes": replica_memory_bytes,
-            "disk_budget_bytes": disk_budget_bytes,
-            "upload_vectors_per_hour": upload_vectors_per_hour,
-            "retention_seconds": retention_seconds,
-            "min_patch_count": min_patch_count,
-            "max_seconds_since_confirmation": max_seconds_since_confirmation,
-        }.items():
-            if value is not None and not 1 <= value < float("inf"):
-                raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
-        if not 0 <= max_threshold_increase <= 1:
-            raise InvalidInputError(
-                f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
-                "such as 0.05 for 5%"
-            )
-        if not isinstance(trust_stored_version, bool):  # The text "false" would be true.
-            raise InvalidInputError(
-                f"trust_stored_version={trust_stored_version!r}; expected True or False"
-            )
-        if scoring not in ("auto", "local", "cluster"):
-            raise InvalidInputError(f"scoring={scoring!r}; expected 'auto', 'local' or 'cluster'")
-        if thread_count is None:
-            thread_count = min(count_available_cores(), _MAX_DEFAULT_THREAD_COUNT)
-        elif thread_count not in range(1, _MAX_THREAD_COUNT + 1):
-            raise InvalidInputError(
-                f"thread_count={thread_count!r}; expected an integer from 1 to {_MAX_THREAD_COUNT}"
-            )
+        check_limits(
+            replica_memory_bytes=replica_memory_bytes,
+            disk_budget_bytes=disk_budget_bytes,
+            upload_vectors_per_hour=upload_vectors_per_hour,
+            retention_seconds=retention_seconds,
+            min_patch_count=min_patch_count,
+            max_seconds_since_confirmation=max_seconds_since_confirmation,
+        )
+        check_inspection_options(scoring, max_threshold_increase, trust_stored_version)
+        thread_count = resolve_thread_count(thread_count)
         limits = SyncLimits(
-            thread_count=int(thread_count),
+            thread_count=thread_count,
             upload_vectors_per_hour=upload_vectors_per_hour,
             retention_seconds=retention_seconds,
             max_retained_bytes=int(_RETAINED_DISK_SHARE * disk_budget_bytes),
@@ -193,7 +172,7 @@ class Station:
             )
             self._binding = ClusterBinding(directory, self._bank, self._floor, properties.cluster)
             self._heads = HeadTracker(directory, client, part_type, station_id, self._binding)
-            self._paths = self._open_paths(directory, scoring, int(thread_count), cluster_scorer)
+            self._paths = self._open_paths(directory, scoring, thread_count, cluster_scorer)
             stack.callback(self._paths.close)
             self._bank = dataclasses.replace(self._bank, scorer=self._paths)
             self._synchronizer = Synchronizer(

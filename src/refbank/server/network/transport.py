@@ -1,4 +1,4 @@
-"""Serves streams on the event loop. Unlike asyncio's own, this transport can give up its stream."""
+"""Serves streams on the event loop. Unlike asyncio's own, this transport can detach its stream."""
 
 from __future__ import annotations
 

@@ -36,6 +36,7 @@ from refbank.simulation.workloads import load_workload
 MAX_P99_MS = 100.0
 RATE_STEP, RATE_RESOLUTION = 1.3, 1.05
 OVERLOAD_RATIO = 4
+RECOVERY_SECONDS = 3.0
 
 
 def measure_search_seconds(client, scenario, thread_count):
@@ -120,6 +121,8 @@ class Trials:
     def run_trial(self, rate, label="trial"):
         """Return whether `rate` is sustained."""
         self.load.connect_stations(rate)
+        if self.results and next(reversed(self.results.values()))["refused"]:
+            self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
         cpu_seconds = self.read_cpu_seconds()
         latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
         served = latencies[np.isfinite(latencies)]
@@ -155,7 +158,7 @@ def parse_options():
     parser.add_argument("--cores-per-node", type=int, default=8)
     parser.add_argument("--trial-seconds", type=float, default=12)
     parser.add_argument("--upload-period-seconds", type=float, default=5, help="after a version")
-    parser.add_argument("--initial-rate", type=float, help="default: 40%% of the bare search's")
+    parser.add_argument("--initial-rate", type=float, help="default: 30%% of the bare search's")
     parser.add_argument("--rates", type=float, nargs="+", help="try only these rates")
     parser.add_argument("--overload", action="store_true", help="also offer 4 times the peak")
     parser.add_argument("--fill-only", action="store_true", help="build the banks, and exit")
@@ -191,7 +194,7 @@ def measure_rate(options, scenario, search_seconds, cores):
     with open_cluster(options, command_prefix=pin_node) as (cluster, config):
         os.sched_setaffinity(0, cores[core_count:])
         admin, figures = cluster.create_client(), {}
-        initial_rate = options.initial_rate or 0.4 * core_count / search_seconds.mean()
+        initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
         with OpenLoad(admin, config, scenario, cores[core_count:]) as load:
             process_ids = map(cluster.get_process_id, range(cluster.node_count))
             trials = Trials(load, process_ids, options.trial_seconds)

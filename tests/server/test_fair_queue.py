@@ -24,7 +24,8 @@ class SimulatedJob(Job):
 class SimulatedNode:
     """Its workers follow `ScoringWorkers`, with slices of one step. They merge no jobs."""
 
-    def __init__(self, worker_count):
+    def __init__(self, worker_count, efficiency=1.0):
+        self.efficiency = efficiency
         self.queue, self.now = FairQueue(worker_count), 0.0
         self.stacks = [[] for _ in range(worker_count)]
         self.latencies, self.refusals = defaultdict(list), defaultdict(int)
@@ -52,8 +53,8 @@ class SimulatedNode:
         elif not stack and (work := self.queue.claim_work(0)):
             stack.append(work[0])
         if stack:
-            job = stack[-1].jobs[0]
-            self.queue.charge_batch(stack[-1], STEP_SECONDS, self.now)
+            job, seconds = stack[-1].jobs[0], STEP_SECONDS * self.efficiency
+            self.queue.charge_batch(stack[-1], seconds, STEP_SECONDS, self.now)
             self.used_seconds[job.flow] += STEP_SECONDS
             if job.used_seconds >= job.seconds - 1e-9:
                 self.queue.finish_batch(stack.pop(), is_complete=True)
@@ -140,9 +141,13 @@ def test_heavy_account_progresses_while_ordinary_stations_overload_the_node(prio
     assert max(node.latencies[heavy]) < 10
 
 
-def test_overload_bounds_the_latency_of_the_parts_that_are_served():
-    node = SimulatedNode(2)
-    node.run(10.0, *((0.1 + 0.002 * i, (f"s{i}", "live", "door"), 0.02) for i in range(60)))
+@pytest.mark.parametrize("efficiency", [1.0, 0.4])
+def test_overload_bounds_the_latency_of_the_parts_that_are_served(efficiency):
+    node = SimulatedNode(2, efficiency)
+    sources = [(0.1 + 0.002 * i, (f"s{i}", "live", "door"), 0.02) for i in range(60)]
+    node.run(2.0, *sources)
+    node.latencies.clear()
+    node.run(8.0, *sources)
     assert sum(node.used_seconds.values()) > 0.99 * 20 and node.refusals
     assert max(map(max, node.latencies.values())) < 1.6 * MAX_BACKLOG_SECONDS
 

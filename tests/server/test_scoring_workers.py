@@ -139,6 +139,7 @@ def test_only_full_searches_of_the_same_indexes_share_a_merge_key(options):
 def test_joined_merged_and_cancelled_searches_leave_the_others_exact(node, top_count, monkeypatch):
     monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
     monkeypatch.setattr(workers, "_SLICE_SECONDS", 1e-5)
+    monkeypatch.setattr(workers, "_LONG_SLICE_SECONDS", 1e-5)
     node.start(3)
     jobs = []
     for index in range(60):

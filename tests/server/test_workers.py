@@ -1,10 +1,13 @@
 import asyncio
+import os
+import subprocess
 import sys
 
 import pytest
 import uvloop
 
 from refbank.errors import UnavailableError
+from refbank.server.workers import priority
 from refbank.server.workers.pool import WorkerPool
 
 WRITER = """
@@ -76,3 +79,16 @@ def test_a_worker_without_memory_is_a_problem_until_the_call_succeeds(source, ex
         await pool.stop_idle_workers(0.0)
 
     uvloop.run(fail_and_succeed())
+
+
+@pytest.mark.parametrize("is_permitted", [False, True])
+def test_worker_has_idle_priority_only_while_it_progresses(monkeypatch, is_permitted):
+    if is_permitted and not priority.can_leave_idle_priority():
+        pytest.skip("needs root or an RLIMIT_NICE")
+    monkeypatch.setattr(priority, "can_leave_idle_priority", lambda: is_permitted)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        state, idle_flags = priority.IdlePriority(process.pid), []
+        for core_count in [1, 0.1, 1, 1, 1, 1, 1]:
+            state.record_sample(core_count)
+            idle_flags.append(os.sched_getscheduler(process.pid) == os.SCHED_IDLE)
+    assert idle_flags == [is_permitted, *5 * [False], is_permitted]

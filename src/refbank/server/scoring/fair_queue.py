@@ -18,7 +18,7 @@ from typing import Generic, TypeVar
 from refbank.errors import OverloadedError
 from refbank.protocol.call_options import Priority
 
-MAX_BACKLOG_SECONDS = 0.25  # of the work that is ahead of a job, for each worker
+MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
 _DECAY_SECONDS = 2.0
@@ -130,6 +130,7 @@ class FairQueue(Generic[J]):
         self._allowed_seconds, self._ranked_at = _ALLOWED_SECONDS, -math.inf
         self._seconds_per_patch: dict[Hashable, float] = {}  # of ordinary jobs, for new accounts
         self._ordinary_usage, self._usage = DecayingSum(), DecayingSum()
+        self._busy_seconds = DecayingSum()  # also for sockets, the GIL, a disk or a core
 
     def get_utilization(self, now: float, *, is_ordinary: bool = False) -> float:
         """Return the recent share of the workers' time that all jobs, or ordinary ones, used."""
@@ -185,7 +186,7 @@ class FairQueue(Generic[J]):
     # Admission
 
     def _measure_backlog(self, account: Account, rank: float, now: float) -> tuple[float, bool]:
-        """Return the seconds of work ahead of `rank` for each worker, and whether that is full."""
+        """Return the expected wait of a job of `rank`, and whether that is too long."""
         is_delayed = rank > now
         if is_delayed:
             ahead = self.waiting[: bisect.bisect_right(self.waiting, rank, key=_get_rank)]
@@ -196,7 +197,8 @@ class FairQueue(Generic[J]):
             first = batch.jobs[0]
             if not first.is_delayed or (is_delayed and first.account is account):
                 seconds += max(batch.estimated_seconds - batch.used_seconds, 0.0)
-        seconds /= self._worker_count
+        usage = self._usage.value + _OVERRUN_SECONDS  # Both sums decay and are updated together.
+        seconds *= (self._busy_seconds.value + _OVERRUN_SECONDS) / usage / self._worker_count
         # Searches of any length may wait until each worker has a next one.
         return seconds, seconds > MAX_BACKLOG_SECONDS and count >= self._worker_count
 
@@ -315,13 +317,17 @@ class FairQueue(Generic[J]):
     def charge_account(self, key: AccountKey, seconds: float, now: float) -> None:
         self._open_account(key, now).usage.add_value(seconds, now)
 
-    def charge_batch(self, batch: Batch[J], seconds: float, now: float) -> None:
+    def charge_batch(
+        self, batch: Batch[J], seconds: float, busy_seconds: float, now: float
+    ) -> None:
+        """`seconds` is thread time; `busy_seconds` is all that the worker needed to provide it."""
         batch.used_seconds += seconds
         share = seconds / len(batch.jobs)
         for job in batch.jobs:
             job.used_seconds += share
             job.account.usage.add_value(share, now)
         self._usage.add_value(seconds, now)
+        self._busy_seconds.add_value(min(busy_seconds, seconds + MAX_BACKLOG_SECONDS), now)
         if (first := batch.jobs[0]).is_delayed:
             # However long it has waited, it now falls behind the next ordinary job.
             next_rank = next((job.rank for job in self.waiting if not job.is_delayed), now)

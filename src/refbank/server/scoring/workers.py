@@ -24,7 +24,9 @@ from refbank.server.concurrency import log_failure
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
 from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJob, search_jobs
 
-_SLICE_SECONDS = 0.008  # Each one ends with about 40 microseconds of Python.
+# Each slice ends with about 0.1 ms of Python and two exchanges of the GIL. The long one is for the
+# worker of an ordinary search, which yields to no other job.
+_SLICE_SECONDS, _LONG_SLICE_SECONDS = 0.008, 0.025
 _MAX_DEPTH = 16  # of searches on one worker's stack
 # Bounds the events between two slices, so that receiving cannot stop all searches.
 _MAX_POLL_COUNT, _EVENTS_PER_POLL = 8, 4
@@ -67,6 +69,7 @@ class _Search:
 class _WorkerState(threading.local):
     is_worker, depth = False, 0
     counted_seconds = 0.0  # the thread's time up to which everything is charged
+    busy_since = 0.0  # without a batch having been charged for it
 
     def take_seconds(self) -> float:
         previous, self.counted_seconds = self.counted_seconds, time.thread_time()
@@ -184,7 +187,7 @@ class ScoringWorkers:
                 os.eventfd_write(self._wakeup, 1)
 
     def _run_worker(self) -> None:
-        self._state.is_worker = True
+        self._state.is_worker, self._state.busy_since = True, time.monotonic()
         while not self._is_stopped:
             try:
                 self._run_next_step()
@@ -201,6 +204,7 @@ class ScoringWorkers:
                 run_slice = search.run_slice
         if work is None:
             events = self._poller.poll(-1, 1)
+            self._state.busy_since = time.monotonic()
             with self._lock:
                 self._idle_count -= 1
             self._handle_event(events[0][0])
@@ -210,15 +214,24 @@ class ScoringWorkers:
             self._run_batch(work[0])
             return
         try:
-            self._run_slice(work[0], search, cast(Slice, run_slice))
+            self._run_slice(work[0], search, cast(Slice, run_slice), _SLICE_SECONDS)
         finally:
             with self._lock:
                 work[0].worker_count -= 1
 
-    def _run_slice(self, batch: Batch[Job], search: _Search, run_slice: Slice) -> bool:
-        is_finished = run_slice(_SLICE_SECONDS)
+    def _charge_batch(self, batch: Batch[Job]) -> float:
+        """Call it under the lock. Return the time."""
+        state, now = self._state, time.monotonic()
+        self._queue.charge_batch(batch, state.take_seconds(), now - state.busy_since, now)
+        state.busy_since = now
+        return now
+
+    def _run_slice(
+        self, batch: Batch[Job], search: _Search, run_slice: Slice, seconds: float
+    ) -> bool:
+        is_finished = run_slice(seconds)
         with self._lock:
-            self._queue.charge_batch(batch, self._state.take_seconds(), now := time.monotonic())
+            now = self._charge_batch(batch)
             if is_finished:
                 batch.is_joinable &= search.run_slice is not run_slice
             elif len(batch.jobs) > 1 and batch.has_overrun:
@@ -233,7 +246,10 @@ class ScoringWorkers:
         with self._lock:
             search.run_slice, batch.is_joinable = run_slice, True
         self._wake_worker()
-        while not self._run_slice(batch, search, run_slice):
+        while True:
+            seconds = _SLICE_SECONDS if batch.jobs[0].is_delayed else _LONG_SLICE_SECONDS
+            if self._run_slice(batch, search, run_slice, seconds):
+                return
             self._poll_sockets()
             self._run_urgent_jobs(batch)
             self._wake_worker()
@@ -276,7 +292,7 @@ class ScoringWorkers:
         is_complete = not isinstance(outcomes[0], Exception)
         with self._lock:
             del self._searches[batch]
-            self._queue.charge_batch(batch, self._state.take_seconds(), time.monotonic())
+            self._charge_batch(batch)
             if search.is_split and not is_complete:
                 self._queue.split_batch(batch, [j for j in search.jobs if not j.is_cancelled])
                 return

@@ -12,11 +12,9 @@ import time
 import traceback
 
 from refbank.errors import RefbankError
+from refbank.server.workers.priority import NICENESS
 from refbank.storage.blobs import MissingBlobError
 from refbank.system.memory import prefer_as_oom_victim
-
-# Low enough that scoring threads preempt it; not so low that a busy machine misses P5.
-_NICENESS = 12
 
 
 def _exit_with_parent(parent_id: int) -> None:
@@ -28,7 +26,7 @@ def _exit_with_parent(parent_id: int) -> None:
 def main() -> None:
     prefer_as_oom_victim()  # The kernel would otherwise choose the larger, scoring process.
     with contextlib.suppress(AttributeError, OSError):
-        os.nice(_NICENESS)
+        os.nice(NICENESS)
     threading.Thread(target=_exit_with_parent, args=(int(sys.argv[1]),), daemon=True).start()
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)

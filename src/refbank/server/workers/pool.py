@@ -20,6 +20,7 @@ import psutil
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.server.concurrency import start_background_task
+from refbank.server.workers.priority import IdlePriority
 from refbank.system.files import AtomicFile
 from refbank.system.memory import read_total_memory_bytes
 
@@ -69,16 +70,19 @@ class _Worker:
                 raise MemoryError("the system killed it") from error
             raise UnavailableError("the merge worker exited") from error
 
-    async def kill_when_stalled(self) -> None:
-        """A frozen worker must not keep its node's lease alive."""
+    async def watch_progress(self, priority: IdlePriority) -> None:
+        """Kill a frozen worker, which must not keep its node's lease alive."""
         idle_seconds, active_cpu_seconds = 0, 0.0
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(self.process.pid)
+            cpu_seconds = sum(process.cpu_times()[:2])
             while idle_seconds < _MAX_BLOCKED_SECONDS:
                 await asyncio.sleep(1.0)
                 idle_seconds += 1
                 self.partial_paths = self._list_partial_files() or self.partial_paths
-                if (cpu_seconds := sum(process.cpu_times()[:2])) > active_cpu_seconds + 0.05:
+                previous_seconds, cpu_seconds = cpu_seconds, sum(process.cpu_times()[:2])
+                priority.record_sample(cpu_seconds - previous_seconds)
+                if cpu_seconds > active_cpu_seconds + 0.05:
                     idle_seconds, active_cpu_seconds = 0, cpu_seconds
                 if (
                     idle_seconds > _MAX_STOPPED_SECONDS
@@ -136,7 +140,8 @@ class WorkerPool:
         """Call "module:function" in a worker. Cancellation kills the worker."""
         async with self._part_type_locks[part_type], self._slots:
             worker = await self._take_worker(part_type)
-            watchdog = asyncio.create_task(worker.kill_when_stalled())
+            priority = IdlePriority(worker.process.pid)
+            watchdog = asyncio.create_task(worker.watch_progress(priority))
             try:
                 result = await worker.call_function(
                     pickle.dumps((function_name, arguments, options))
@@ -151,6 +156,7 @@ class WorkerPool:
                 raise
             finally:
                 watchdog.cancel()
+                priority.set_idle(False)
             self._out_of_memory_at.pop((part_type, function_name), None)
             worker.part_type, worker.idle_since = part_type, time.monotonic()
             self._idle.append(worker)

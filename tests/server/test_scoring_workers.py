@@ -13,6 +13,7 @@ from refbank.errors import OverloadedError, RefbankError
 from refbank.search import ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
+from refbank.server.scoring.pinning import Pinning
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
 
 PARTS = np.random.default_rng(0).random((8, 800, 16), np.float32)
@@ -167,3 +168,12 @@ def test_delayed_searches_are_not_in_the_utilization_that_clients_see(node):
     node.submit_job("s", PARTS[0], "background")
     node.check_next_outcome()
     assert node.workers.get_utilization(is_ordinary=True) == 0 < node.workers.get_utilization()
+
+
+def test_workers_are_pinned_only_to_cores_that_nothing_else_needs():
+    pinning, cores = Pinning(), {3, 7}
+    assert pinning.select_cores(cores, 2, 10.0, 1.0, now=0.0) == [{3}, {7}]
+    assert pinning.select_cores(cores, 1, 10.0, 1.0, now=0.0) == [cores], "under a CPU quota"
+    assert pinning.select_cores(cores, 2, 11.0, 1.5, now=1.0) == [cores, cores]
+    assert pinning.select_cores(cores, 2, 20.0, 1.5, now=60.0) == [cores, cores]
+    assert pinning.select_cores(cores, 2, 30.0, 1.5, now=3600.0) == [{3}, {7}]

@@ -218,6 +218,7 @@ class Node:
                 peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
             ),
             run_periodically(self.scoring.workers.check_timeouts, 0.5),
+            run_periodically(self.scoring.workers.update_pinning, 1.0),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.identity.update_labels, 1.0, changed),

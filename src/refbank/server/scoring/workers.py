@@ -22,6 +22,7 @@ from refbank.search import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
 from refbank.server.concurrency import log_failure
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
+from refbank.server.scoring.pinning import Pinning, update_affinities
 from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJob, search_jobs
 
 # Each slice ends with about 0.1 ms of Python and two exchanges of the GIL. The long one is for the
@@ -29,7 +30,8 @@ from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJo
 _SLICE_SECONDS, _LONG_SLICE_SECONDS = 0.008, 0.025
 _MAX_DEPTH = 16  # of searches on one worker's stack
 # Bounds the events between two slices, so that receiving cannot stop all searches.
-_MAX_POLL_COUNT, _EVENTS_PER_POLL = 8, 4
+_MAX_EVENT_COUNT, _EVENTS_PER_POLL = 32, 4
+_RECEIVER_SHARE = 0.35  # of the workers, while jobs wait
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +91,7 @@ class ScoringWorkers:
         self._wakeup = os.eventfd(0)  # Edge-triggered, so each write wakes one worker.
         self._poller.register(self._wakeup, select.EPOLLIN | select.EPOLLET)
         self._threads: list[threading.Thread] = []
+        self._pinning, self._polling_count = Pinning(), 0
 
     def start(self) -> None:
         for index in range(self.thread_count):
@@ -136,6 +139,9 @@ class ScoringWorkers:
         for channel in self._channels.copy().values():
             channel.close_if_stalled()
 
+    async def update_pinning(self) -> None:
+        update_affinities(self._pinning, [thread.native_id or 0 for thread in self._threads])
+
     # Sockets
 
     def add_channel(self, descriptor: int, channel: Channel) -> None:
@@ -167,14 +173,23 @@ class ScoringWorkers:
                 return
         self._serve_channel(channel)
 
-    def _poll_sockets(self) -> None:
+    def _poll_sockets(self, max_count: int = _MAX_EVENT_COUNT) -> None:
         """An idle worker gets each event at once, so only a busy node has any left."""
-        for _ in range(_MAX_POLL_COUNT):
-            events = [] if self._idle_count else self._poller.poll(0, _EVENTS_PER_POLL)
-            for descriptor, _ in events:
-                self._handle_event(descriptor)
-            if len(events) < _EVENTS_PER_POLL:
+        with self._lock:
+            # More receivers would only wait for each other's GIL, while jobs wait for them.
+            has_enough = self._polling_count >= _RECEIVER_SHARE * self.thread_count
+            if self._idle_count or (has_enough and self._queue.waiting):
                 return
+            self._polling_count += 1
+        try:
+            while max_count > 0 and not self._idle_count:
+                events = self._poller.poll(0, count := min(max_count, _EVENTS_PER_POLL))
+                for descriptor, _ in events:
+                    self._handle_event(descriptor)
+                max_count = max_count - count if len(events) == count else 0
+        finally:
+            with self._lock:
+                self._polling_count -= 1
 
     # The workers
 
@@ -250,7 +265,7 @@ class ScoringWorkers:
             seconds = _SLICE_SECONDS if batch.jobs[0].is_delayed else _LONG_SLICE_SECONDS
             if self._run_slice(batch, search, run_slice, seconds):
                 return
-            self._poll_sockets()
+            self._poll_sockets(_MAX_EVENT_COUNT if batch.jobs[0].is_delayed else _EVENTS_PER_POLL)
             self._run_urgent_jobs(batch)
             self._wake_worker()
 

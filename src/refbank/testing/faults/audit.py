@@ -27,6 +27,7 @@ from refbank.testing.history.model import list_versions
 LIVENESS_TIMEOUT_SECONDS = 180.0
 _POLL_INTERVAL_SECONDS = 0.1
 _MAX_SYNC_COUNT = 50
+_MAX_PROBE_PATCH_COUNT = 1000
 
 
 class PromiseError(Exception):
@@ -74,7 +75,8 @@ def publish_probe(client: RecordingClient, part_type: WorkloadPartType, row_coun
                 part_type.name, error.contribution_id, timeout_seconds=LIVENESS_TIMEOUT_SECONDS
             )
         version = client.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
-        client.score_patches(part_type.name, vectors, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
+        patches = vectors[:_MAX_PROBE_PATCH_COUNT]
+        client.score_patches(part_type.name, patches, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
     return version
 
 
@@ -86,6 +88,8 @@ def publish_probes(client: RecordingClient) -> None:
 def create_part_types(client: RecordingClient, bank_scale: int = 1) -> None:
     for part_type in SUMMARY_PART_TYPES:
         part_type.create_on_cluster(client, LIVENESS_TIMEOUT_SECONDS, bank_scale)
+        if bank_scale > 1:  # The load alone would fill a large bank only after the last fault.
+            publish_probe(client, part_type, bank_scale * part_type.capacity)
     INSPECTED.create_on_cluster(client, LIVENESS_TIMEOUT_SECONDS)
     publish_probes(client)
 

@@ -54,8 +54,12 @@ def load_loose_blobs(cluster, source):
     return round(time.monotonic() - started_at)
 
 
-def measure_versions(cluster):
-    client, scorer, rng = cluster.create_client(), cluster.create_client(), np.random.default_rng(1)
+def measure_versions(cluster, first_sequence):
+    client, scorer, rng = (
+        cluster.create_client(),
+        cluster.create_client(),
+        np.random.default_rng(first_sequence),
+    )
     node, stopping = psutil.Process(cluster.get_process_id(0)), threading.Event()
     patches = rng.standard_normal((800, PART_TYPE.dimension), np.float32)
     latencies, upload_seconds, resident_mib = [], [], []
@@ -72,7 +76,9 @@ def measure_versions(cluster):
     for index in range(VERSION_COUNT):
         vectors = rng.standard_normal((32, PART_TYPE.dimension), np.float32)
         started_at = time.monotonic()
-        receipt = client.submit_contribution("p", vectors, station_id="s1", sequence=10**7 + index)
+        receipt = client.submit_contribution(
+            "p", vectors, station_id="s1", sequence=first_sequence + index
+        )
         upload_seconds.append(time.monotonic() - started_at)
         client.wait_until_published(receipt)
         time.sleep(1)
@@ -140,7 +146,12 @@ def main():
         with tempfile.TemporaryDirectory(dir=options.directory) as path:
             with LocalCluster(Path(path, "single"), 1) as cluster:
                 report = {"years": years, "packed_after_seconds": load_loose_blobs(cluster, source)}
-                print(json.dumps(report | measure_versions(cluster)), flush=True)
+                print(json.dumps(report | measure_versions(cluster, 10**7)), flush=True)
+                cluster.kill_node(0)
+                cluster.start_node(0)
+                cluster.wait_until_ready()
+                report = {"years": years, "is_restarted": True}
+                print(json.dumps(report | measure_versions(cluster, 10**8)), flush=True)
                 if options.without_transfers:
                     continue
                 report = {"backup_seconds": run_command(cluster, "backup", Path(path, "backup"))}

@@ -33,6 +33,7 @@ from refbank.server.review.screening_rule import (
     assess_upload,
     charge_upload,
 )
+from refbank.system.memory import release_free_memory
 from refbank.vectors import Vectors
 
 _CACHE_SECONDS = 3600.0  # A reference takes 8 MB, and reads thousands of blobs.
@@ -118,6 +119,8 @@ class Screen:
         )
         indices = {station_id: index for index, station_id in enumerate(known_ids + new_ids)}
         reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None
+        if len(older):  # The node's allocator would keep the memory of this work for good.
+            release_free_memory()
         return _Snapshot(head, tail, removal_state, table, added, indices, accepted, reference)
 
     def _get_removal_state(self) -> tuple[int, int]:

@@ -50,6 +50,8 @@ it has seen every member upgraded.
   open file left.
 - `delete_part_type` first read the ID from any node. An outdated one names the previous ID, whose
   deletion "succeeds" again and leaves the current part type. It now reads from a quorum.
+- For the same reason, a new station bound its empty directory to the deleted ID, and never scored. It
+  needs a quorum for its first head anyway, and now takes the ID from one too.
 - In a rolling upgrade, an old node's 404 for the unknown endpoint read as "already deleted".
 - The reports of the deleted part type's stations appeared under the new one.
 - Changing the settings wrote back a cached copy of the part type, which would have undone a resize

@@ -327,6 +327,7 @@ def test_nodes_and_stations_that_missed_the_deletion_catch_up(clientless_line, m
             cluster.resume_node(3)
             with pytest.raises(errors.UnavailableError):  # The node's own answer may be outdated.
                 line.client.get_part_type(name, from_quorum=True, timeout_seconds=1)
+            assert fresh_station.inspect_part(part, timeout_seconds=1).version is None
             for index in (2, 1, 0):
                 cluster.start_node(index)
             wait_for_refusal(line, station, part, "new state_directory")

@@ -37,7 +37,10 @@ class PartTypeBinding:
     def fetch_part_type(self, timeout_seconds: float) -> PartType:
         """Raise NotFoundError if the directory's part type is deleted, even if its name exists."""
         if self._is_unbound:
-            part_type = self._client.get_part_type(self._name, timeout_seconds=timeout_seconds)
+            # A node that has missed a deletion would bind the directory to the deleted ID.
+            part_type = self._client.get_part_type(
+                self._name, from_quorum=True, timeout_seconds=timeout_seconds
+            )
             self._store_id(part_type.part_type_id)
             return part_type
         return self._client.get_part_type(

@@ -41,6 +41,7 @@ SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases
 benchmark: install
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
 	taskset -c 0 $(BIN)/python benchmarks/search.py $(FEATURES_DIRECTORY:%=--features-directory %)
+	$(BIN)/python benchmarks/scoring_rate.py
 	$(SCORING)
 	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
 	$(SMALL_SCORING) --profile isotropic

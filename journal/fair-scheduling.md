@@ -1,5 +1,7 @@
 # Sharing scoring time between credentials
 
+Release 0.4.0 replaced this mechanism; see [node-workers.md](node-workers.md).
+
 **Problem at 0.2.0.** A node had one queue in order of arrival, one backlog limit, and one cost estimate
 for each part type. A camera at gain 1,000 took every thread for seconds, its searches outlived their
 callers, and the full queue refused everybody.

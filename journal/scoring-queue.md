@@ -1,5 +1,7 @@
 # A node's scoring queue
 
+Release 0.4.0 replaced this mechanism; see [node-workers.md](node-workers.md).
+
 **Problems at 0.1.0.** The full fleet refused 2 parts just after a machine was destroyed, although
 the surviving replica had spare cores. An idle cluster refused a part after all its nodes had been
 paused for 5 s. On `overlapping`, a paused node gave a p99 of 830 ms, and a killed one 355 ms.

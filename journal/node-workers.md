@@ -19,7 +19,7 @@ The cores of a node thus allow about 190 parts/s each. One queue with lines of 6
 allows 95% of the bare search's rate on 8 cores (`benchmarks/scoring_rate.py` simulates it). But the GIL
 allows at most 1,600 parts/s for a node of any size, and queueing for it begins at about 40% of that: a
 thread that waits for the GIL sleeps, and waking a virtual core takes 50 µs or more. For `overlapping`,
-merging gains at most 15%, and the search is the limit.
+merging gained 0 to 17%, and the search is the limit.
 
 ## Design
 
@@ -61,7 +61,7 @@ Under open load the hosts' noise was as large as most effects. These are single 
 | `gc.freeze` after the kernels load | A full collection held the GIL for 77 and 94 ms, and then for 26 |
 | Merges at idle priority | 8 Zen 3 cores at 600 parts/s: 1,231 refusals with niceness 12, none with `SCHED_IDLE`. Functions of 0.2 ms had taken 6 ms at the p99, about two of the scheduler's slices |
 | Pinning | The same run: no refusal when pinned. At 500 parts/s, a p99 of 168 against 300 ms. On `overlapping`, 112 and 126 against 123 to 200 |
-| The backlog in elapsed time | At 800 parts/s, the served parts' median fell from 1.3 s to 0.3 s |
+| The backlog in elapsed time | At 800 parts/s, the served parts' median fell from 1.3 s to 0.3 s, on another machine and with half the rows |
 | At most 35% of the workers receive while jobs wait | Not measured alone. Before it, a batch of 16 ms of thread time took 42 ms, and 346 at the p99 |
 
 A worker can be pinned only while no other program needs its core. No setting says so, and nodes in
@@ -72,7 +72,7 @@ its niceness. Without the right to return, it never leaves it.
 ## Wrong guesses
 
 - **Workers without an event loop would leave only the search.** The first version held the GIL for 0.64 ms
-  a part, nearly half of it at the 22 points that release it: each `min`, `max` and system call.
+  a part, nearly half of it at the calls that release it: each `min`, `max` and system call.
 - **A short switch interval helps the workers.** It did while one loop held the GIL. Now it interrupted a
   worker inside the queue's lock, and the others queued behind it.
 - **Thread time measures a backlog.** A node that is short of the GIL drains its queue at half the speed,
@@ -82,7 +82,7 @@ its niceness. Without the right to return, it never leaves it.
 - **The path would shrink by 1,400 lines.** The scheduler did shrink, but the sockets that asyncio used to
   handle are now ours: the node's path went from 1,262 to 1,445 lines, plus 484 for TLS, the transport and
   the merges' priority. Its numeric constants stayed at 36, plus 19 in those files, 7 of which are OpenSSL's.
-- **One slow machine showed a bug in the polling.** Its host stole 45% of the time. Read `/proc/stat` first.
+- **A machine that served a quarter of the rate showed a bug.** Its host stole 45% of the time. Read `/proc/stat` first.
 
 ## Still open
 

@@ -7,7 +7,7 @@ from aiohttp import web
 
 from refbank.deployment import certificates
 from refbank.deployment.topology import NodeSpec, get_host
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import UnavailableError
 from refbank.server.etcd.node_certificates import NodeCertificates
 from refbank.storage.etcd_client import EtcdClient
 
@@ -92,15 +92,14 @@ async def test_only_nodes_are_served(create_cluster, tmp_path):
             assert b"revision" in written and b"peerURLs" in members
 
 
-async def test_nodes_of_the_previous_release_are_recognized(create_cluster, monkeypatch, tmp_path):
+async def test_voter_is_recognized_by_its_peer_port(create_cluster, monkeypatch, tmp_path):
     async def refuse_request(_self, _request: web.Request):
-        raise NotFoundError("no endpoint matches")
+        raise UnavailableError("the node is paused")
 
     monkeypatch.setattr(NodeCertificates, "answer_key_digests", refuse_request)
-    specs = [NodeSpec(voting=True), NodeSpec(voting=False)]
-    async with create_cluster(specs) as cluster:
+    async with create_cluster([NodeSpec(host=host) for host in HOSTS]) as cluster:
         await cluster.start(*cluster.nodes)
-        voter, other = cluster.nodes
+        voter, other, _ = cluster.nodes
         await cluster.check_values(await cluster.write_values(other, "committed", 1), other)
         authority = cluster.directory._read_authority()
         key_pair = certificates.issue_node_certificate(authority, "printer", ["127.0.0.1"])

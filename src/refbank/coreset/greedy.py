@@ -30,7 +30,7 @@ Indices = NDArray[np.int64]
 DIRECT_ROW_COUNT = 512  # subsets up to this size run the plain loop
 SUBSET_DIVISOR = 4
 MAX_DEPENDENT_FRACTION = 0.4  # a self-search does not pay if more rows are not isolated
-BOUNDED_QUERY_SPEEDUP = 8  # Queries with tight upper bounds repay less of an index's training.
+BOUNDED_QUERY_SPEEDUP = 8  # Queries with tight upper bounds amortize less of an index's training.
 MIN_BATCH_SIZE, MAX_BATCH_SIZE = 512, 16384
 MAX_BATCH_BYTES = 2**24  # The allocator maps a much larger batch anew, and each page faults.
 

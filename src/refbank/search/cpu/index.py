@@ -73,7 +73,7 @@ class ExactIndex:
     ) -> ExactIndex:
         """Index a copy of `vectors`. `row_ids` are unique and nonnegative; default: 0, 1, ...
 
-        With `expected_query_count`, the build skips the steps that so few queries do not repay.
+        With `expected_query_count`, the build skips the steps that so few queries do not amortize.
         `query_sample` holds typical patches if they differ from `vectors`, as for one shard of a
         bank. Both affect only speed.
         """

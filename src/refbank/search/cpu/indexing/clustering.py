@@ -33,7 +33,7 @@ REMAINDER_LABEL = 1
 
 # Planes replace the upper levels of the k-d tree, which are better if more rows than this survive.
 MAX_PLANE_SURVIVAL = 0.35
-MIN_PLANE_QUERIES = 200_000  # Fewer queries do not repay building the planes.
+MIN_PLANE_QUERIES = 200_000  # Fewer queries do not amortize building the planes.
 # Smaller cells pad too many leaves, and the table of a larger one exceeds its memory budget.
 MIN_PLANE_ROWS, MAX_PLANE_ROWS = 50_000, 2_500_000
 

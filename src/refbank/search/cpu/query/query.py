@@ -35,11 +35,11 @@ from refbank.vectors import Distances, Vectors
 
 # Each thread takes whole batches if there are this many for it. Otherwise, they share each batch.
 MIN_THREAD_BATCHES = 2
-# The pairs of a query and a row that repay one more thread, and a query's fixed cost in rows.
+# The pairs of a query and a row that amortize one more thread, and a query's fixed cost in rows.
 MIN_THREAD_PAIRS, QUERY_COST_ROWS = 2**21, 2**15
 MIN_VERDICT_QUERIES = 8
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
-HOME_QUERIES_PER_CELL = 16  # Fewer queries do not repay measuring the exclusion radii.
+HOME_QUERIES_PER_CELL = 16  # Fewer queries do not amortize measuring the exclusion radii.
 # Exclusion radius / typical radius. A smaller one settles few patches; a larger is slow to measure.
 MIN_EXCLUSION_RATIO, MAX_EXCLUSION_RATIO = 1.25, 2.0
 

@@ -40,7 +40,7 @@ MIN_DEFERRED_LEAVES = 256
 # Costs are in scans of one leaf for one query. A slot costs a projection and its seeds.
 SLOT_COST = 128
 # A cell is split if it costs more than this share of one thread's part of the round, and enough to
-# repay two more steps.
+# amortize two more steps.
 SPLIT_SHARE, MIN_SPLIT_COST = 0.125, 8192
 MAX_SLICED_COST = 250e3  # about 10 ms if nothing prunes; a costlier cell would overrun a time slice
 

@@ -35,7 +35,7 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
-MIN_TESTED_MEMBERS = 8  # Fewer do not repay reading another copy of the basis.
+MIN_TESTED_MEMBERS = 8  # Fewer do not amortize reading another copy of the basis.
 _TILE_VALUES = TILE_ROWS * PANEL_AXES
 
 

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from refbank.system.blas import limit_blas_threads as limit_blas_threads
 from refbank.thread_pool import ThreadPool
 
-# About a millisecond of work on rows, which repays handing it to a thread.
+# About a millisecond of work on rows, which amortizes handing it to a thread.
 MIN_THREAD_ROWS = 2048
 
 Item = TypeVar("Item")

@@ -202,6 +202,30 @@ def test_a_rebuilt_cluster_is_named_and_refused_until_it_is_adopted(clientless_l
         assert station.inspect_part(part).outcome == "pass"
 
 
+def test_a_running_replica_is_refused_by_most_endpoints_with_other_keys(clientless_line, tmp_path):
+    line, part = clientless_line, clientless_line.sample_patches(20)
+    with LocalCluster(tmp_path / "own", 1) as cluster, LocalCluster(tmp_path / "other", 2) as other:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(part)
+        old_id = line.client.get_cluster_identity().cluster_id
+        other.pause_node(0)
+        other.pause_node(1)
+        with (
+            Client([*cluster.endpoints, *other.endpoints], cluster.admin_token) as client,
+            line.open_station(client=client, scoring="auto") as station,
+        ):
+            station.wait_until_ready()
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            assert station.inspect_part(part).outcome == "pass"
+
+            cluster.kill_node(0)
+            other.resume_node(0)
+            other.resume_node(1)
+            line.wait_until(lambda: station.inspect_part(part, timeout_seconds=1).outcome != "pass")
+            line.wait_until(lambda: old_id in (station.inspect_part(part).reason or ""))
+
+
 def test_a_running_replica_is_refused_by_one_endpoint_with_its_keys(clientless_line, tmp_path):
     line, part = clientless_line, clientless_line.sample_patches(20)
     with LocalCluster(tmp_path / "own", 1) as cluster, LocalCluster(tmp_path / "other", 1) as other:

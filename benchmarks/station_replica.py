@@ -188,7 +188,9 @@ class Benchmark:
         )
 
     def measure_steady(self):
-        bare, blob_directory = self.start_worker(), self.directory / "station" / "replica" / "blobs"
+        # Reading the station's files would cache them outside its memory limit.
+        (blob_directory,) = self.cluster.get_data_directory(0).glob("part-types/*/blobs")
+        bare = self.start_worker()
         bare.submit(load_bare_search, self.options, blob_directory, self.head).result()
         for index in range(3):
             arguments = 10**7 * (index + 1), self.options.part_count

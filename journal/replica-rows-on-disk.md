@@ -69,3 +69,39 @@ whole bases. A plant's node still rebuilds bases, so the link is unchanged where
   file, and renamed after the floor is stored.
 - `SCHED_IDLE` was not tried: a thread cannot return from it without a privilege, and it holds locks that
   versions wait for. Loaders instead pause between blocks while a part is searched, for at most 50 ms.
+
+## Measurements
+
+`python benchmarks/station_replica.py --niceness -20`, with `--memory-limit-bytes` for rows on disk: 1.92M
+to 2.03M rows, 2 parts/s on 4 cores of a virtual AMD EPYC with a load of 110 to 170 on 32 cores. A steady run
+has 20 or 30 parts, so its p99 is nearly its maximum. Memory is the whole process's, without mapped files.
+The column of 0.3.0 is one earlier run at a load of 25 to 40, and includes up to 0.09 B of mapped files.
+
+| | 0.3.0 | Now | Target |
+| --- | --- | --- | --- |
+| Memory with resident rows: steady, peak | 1.38, 2.70 B | 1.34 to 1.40, 1.61 to 1.63 B | 1.45, 1.7 |
+| The same under a limit of 1 B | | 0.59 to 0.62, 0.70 B | 0.6, 0.8 |
+| p99 resident, `clustered`; the bare search | 43, 18, 28; 22, 23, 20 ms | 17, 23, 25; 14, 14, 16 ms | 15 |
+| The same, `overlapping` | | 40, 45, 27; 38, 33, 29 ms | 30 |
+| p99 over the bare search's, 480,000 rows: `isotropic`; `diffuse` | | 0.94, 1.06, 1.13; 1.04, 1.24, 1.00 | 1.2 |
+| The same, 576,000 rows of tiles | | 1.31, 0.87, 0.62 | 1.2 |
+| p99 under a limit of 1 B: `clustered`; `overlapping` | | 48, 45, 48; 71, 78, 71 ms | 100 |
+| p99 through updates, a compaction and a router: resident; under 1 B | 36 ms | 32; 96 ms | 1.2x quiet |
+| Publication to use: delta, compaction, new router | 2, 43, 41 s | at most 2.4, 2.2, 1.9 s | 10 |
+| Constructor to the first verdict after a kill, without imports | 3.0, 5.7, 3.5 s | 1.1 to 1.8 s | 3 |
+| 480,000 x 1,536 under a limit of 3.5 GB | | 0.53 B; p99 107, 114, 114 ms; restart 1.6 to 2.2 s | works |
+| Bytes over the changes, with two compactions within 6% of growth: without a plant's node | 1.34 | 7.9 to 8.1 | 1.3 |
+| The same over the link of a plant's node, at 250,000 rows | | 1.5 | 1.3 |
+
+- The process takes about 0.14 B besides the index, which puts the int8 copy just above 0.6 B.
+- A verdict costs 3 to 4 ms more than the bare search on `clustered`, which itself is at the target here.
+  A profile shows the whole-part check, validation and a timer thread for each part; the last is gone.
+- Nearly all slow parts of the updates fall into the 4 to 5 s after each swap of bases, in which rows come
+  from disk. That p99 was 51 ms before the loaders' pauses and the larger reads, which were measured together.
+  The 96 ms under the limit precede the larger reads.
+- The run packs two compactions into 6% of growth, so it overstates the bytes of a whole cycle. With a
+  plant's node, tests/distribution/test_plants.py holds 1.3 over one.
+- My first runs under a limit read nothing from the disk: the bare search had cached the station's files
+  outside its control group. It now reads the node's copies, and a part reads 2.1 to 2.6 MB. The virtual
+  disk's host may cache those reads.
+- The portable reads of Windows are tested on Linux only, and were not timed.

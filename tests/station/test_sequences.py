@@ -4,7 +4,7 @@ def test_upload_gets_a_new_sequence_if_other_vectors_have_just_taken_its_own(lin
 
     def submit_other_vectors_first(part_type, vectors, **options):
         monkeypatch.undo()
-        submit_contribution(part_type, line.sample_patches(5), **options)
+        submit_contribution(part_type, line.sample_patches(5), **options | {"origins": None})
         return submit_contribution(part_type, vectors, **options)
 
     with line.open_station() as station:

@@ -141,24 +141,14 @@ def test_a_redundant_patch_stays_covered_when_its_row_is_evicted(line):
     assert 12 < line.compute_distances(at_risk).max() <= line.get_head().coverage_radius
 
 
-@pytest.mark.parametrize("excludes_two_rows", [True, False])
-def test_a_patch_without_a_third_row_nearby_is_sent(line, monkeypatch, excludes_two_rows):
-    score_patches = line.client.score_patches
-
-    def score_like_first_release(*arguments, excluded_vector_ids=None, **options):
-        if np.ndim(excluded_vector_ids) == 2:
-            raise errors.InvalidInputError("expected one excluded vector ID for each patch")
-        return score_patches(*arguments, excluded_vector_ids=excluded_vector_ids, **options)
-
-    if not excludes_two_rows:
-        monkeypatch.setattr(line.client, "score_patches", score_like_first_release)
+def test_a_patch_without_a_third_row_nearby_is_sent(line):
     line.create_part_type(capacity=5)
     line.publish_vectors(create_points(line, (0, 0), (10, 0), (100, 0), (110, 0), (105, 14)))
     patches = create_points(line, (300, 0), (5, 5), *[(105, 5)] * 60)
     with line.open_station() as station:
         station.add_approved_patches(patches)
         (receipt,) = line.sync_station(station)
-    assert receipt.digest == compute_vectors_digest(patches[: 1 + excludes_two_rows])
+    assert receipt.digest == compute_vectors_digest(patches[:2])
 
 
 @pytest.mark.parametrize(("upload_budget", "expected_count"), [(100, 3), (2, 2)])

@@ -275,3 +275,11 @@ did not end its event loop. That loop now has its own.
 | Filters allow for underflow | `search/cpu/format/projection.py` | `search/test_exactness.py`: `test_search_equals_brute_force` |  |
 | Tied rows are settled only at their bounding box's distance | `search/cpu/query/ties.py` | `search/test_far_data.py`: `test_strata_equal_brute_force` |  |
 | Wrong kernels are refused | `search/cpu/self_check.py` | `search/test_self_check.py`: `test_wrong_hyperplanes_are_noticed` |  |
+
+## A node's scoring path
+
+The 22 rules of the workers, the queue and the frames are in `experiments/safety_rules.toml`, and each
+trial fails a test. Six got a new test: the four conditions of a merge key, a frame's exact size, and its
+upper bounds. Seven trials fail only by the test's timeout, since the request is never answered or the
+connection never closed. The check of a revocation on each frame has no trial, because the revocation
+also closes the connection.

@@ -20,7 +20,9 @@ def create_state(member, boot_id="first"):
     fields = {
         field.name: True if field.type is bool else 1 for field in msgspec.structs.fields(NodeState)
     }
-    return NodeState(**fields | {"node_id": member.node_id, "boot_id": boot_id, "loaded": {}})
+    return NodeState(
+        **fields | {"node_id": member.node_id, "boot_id": boot_id, "loaded": {}, "shard_limits": {}}
+    )
 
 
 def receive_heartbeat(peers, state):

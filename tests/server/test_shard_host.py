@@ -8,11 +8,13 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from refbank.banks.disk_space import estimate_base_bytes
 from refbank.protocol.messages import Member, PartType
 from refbank.replication.residency import RANKS
 from refbank.replication.subscriber import LoadedVersion
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
+from refbank.server.scoring.disk_budget import DiskUsage, compute_shard_limits
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
@@ -45,7 +47,7 @@ class SimulatedCluster:
                 extractor_id=None,
                 epsilon=0.01,
                 shard_count=1,
-                group="main",
+                group="storage",
             )
             catalog.heads[name] = SimpleNamespace(version=1, digest="", row_count=1024)
         self._memory_bytes = int(
@@ -54,8 +56,9 @@ class SimulatedCluster:
         self.ready, self.starting, self.draining, self.hosts = [], [], [], {}
         for member in MEMBERS:
             peers = Mock(member=member, get_state=self.get_state)
+            archives = AsyncMock(list_cached_names=list)
             host = self.hosts[member] = ShardHost(
-                catalog, peers, Placement(catalog, peers), AsyncMock(), 1
+                catalog, peers, Placement(catalog, peers), archives, 1, directory
             )
             archive = Mock(store=Mock(directory=directory, blobs=Mock(directory=directory)))
             host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
@@ -63,13 +66,15 @@ class SimulatedCluster:
     def get_state(self, member):
         if member not in self.ready + self.starting + self.draining:
             return None
+        host = self.hosts[member]
+        mappings = {"loaded": host.list_loaded_shards(), "shard_limits": host.shard_limits}
         fields = {
-            f.name: f.type(1) for f in msgspec.structs.fields(NodeState) if f.name != "loaded"
+            f.name: f.type(1) for f in msgspec.structs.fields(NodeState) if f.name not in mappings
         }
         fields["can_score"], fields["is_starting"] = member in self.ready, member not in self.ready
         fields["is_draining"] = member in self.draining
         fields["shard_memory_bytes"] = self._memory_bytes
-        return NodeState(**fields | {"loaded": self.hosts[member].list_loaded_shards()})
+        return NodeState(**fields | mappings)
 
     def update_shards(self):
         async def update_hosts():
@@ -159,3 +164,30 @@ def test_node_that_keeps_failing_to_load_a_head_is_a_problem(simulated_cluster):
     host._loading_since = {"p2": now - 1000, "p3": now - 10}
     problems = [(problem.kind, problem.subject) for problem in host.list_problems()]
     assert problems == [("node_replica_stuck", "p0/n0"), ("node_replica_stuck", "p2/n0")]
+
+
+@pytest.mark.parametrize(("bank_count", "replica_count"), [(4, 24), (2, 14)])
+def test_nodes_hold_only_the_banks_that_fit_on_their_disks(
+    simulated_cluster, monkeypatch, bank_count, replica_count
+):
+    usage = SimpleNamespace(free=bank_count * estimate_base_bytes(1025, 8))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
+    simulated_cluster._memory_bytes = 2**30
+    simulated_cluster.ready = MEMBERS[1:]
+    for _ in range(10):
+        simulated_cluster.update_shards()
+        assert max(len(simulated_cluster.list_held_names(m)) for m in MEMBERS) <= bank_count
+    assert len(list_served_names(simulated_cluster)) == replica_count
+    if replica_count == 2 * len(NAMES):
+        assert list_served_names(simulated_cluster) == sorted(2 * NAMES)
+
+
+def test_shard_limits_count_stored_blobs_and_unfinished_downloads():
+    shard_bytes = dict.fromkeys(["loaded", "loading", "cached", "absent"], 100)
+    usage = DiskUsage(249, {"loaded": 200, "loading": 50, "cached": 200})
+    limits = compute_shard_limits(usage, shard_bytes, {"loaded": 2, "loading": 2})
+    assert limits == {"loaded": 2, "loading": 2, "cached": 2, "absent": 0}
+
+
+def test_held_shards_fit_on_a_full_disk():
+    assert compute_shard_limits(DiskUsage(0, {}), {"a": 100}, {"a": 2}) == {"a": 2}

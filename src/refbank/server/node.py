@@ -107,7 +107,12 @@ class Node:
         self._last_state_path = config.data_directory / "last-state-1"  # 1 is the format version
         placement.restore_own_state(self._last_state_path)
         self.host = ShardHost(
-            self.catalog, self.peers, placement, self.archives, merge_thread_count
+            self.catalog,
+            self.peers,
+            placement,
+            self.archives,
+            merge_thread_count,
+            config.data_directory,
         )
         workers = ScoringWorkers(config.scoring_thread_count or core_count)
         self.scoring = ScoringService(
@@ -185,6 +190,7 @@ class Node:
             core_count=self.scoring.workers.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
+            shard_limits=self.host.shard_limits,
             is_starting=not self._has_kernels,
             is_draining=self.is_draining,
             feature_level=FEATURE_LEVEL,

@@ -64,6 +64,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     is_draining: bool = False  # it was asked to stop
     has_role: bool = True  # False if the process started as a spare
     feature_level: int = 0  # of its release
+    shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -5,17 +5,21 @@ from __future__ import annotations
 import asyncio
 import time
 from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
 
+from refbank.banks.disk_space import estimate_base_bytes
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.distribution.cache import select_relayed_blobs
+from refbank.server.scoring.disk_budget import DiskUsage, compute_shard_limits, measure_disk_usage
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
 from refbank.server.scoring.replica import BankReplica
 from refbank.server.scoring.residencies import ResidencyManager
+from refbank.storage.blobs import BlobStore
 
 # A shard is served until its new replicas have had it this long, which outlasts clients' routes.
 _HANDOVER_SECONDS = 25.0
@@ -23,6 +27,7 @@ _UNROUTED_SECONDS = 12.0  # the last part of that time, in which new routes omit
 _HANDOVER_OVERCOMMIT = 1.25  # of the memory budget, for assigned and surplus shards together
 _MIN_FAILURE_SECONDS = 5.0  # a shorter failure is not worth moving shards
 _FAILURE_EXPIRY_SECONDS = 30.0  # a node that no longer tries is then assigned shards again
+_DISK_MEASUREMENT_SECONDS = 2.0
 _MAX_LOAD_SECONDS = 900.0  # a longer load counts as stuck
 
 
@@ -59,6 +64,7 @@ class ShardHost:
         placement: Placement,
         archives: Archives,
         thread_count: int,
+        data_directory: Path,
     ) -> None:
         self._catalog, self._peers, self._placement = catalog, peers, placement
         self._archives, self._thread_count = archives, thread_count
@@ -69,7 +75,10 @@ class ShardHost:
         self._assigned: dict[str, tuple[int, ...]] = {}
         self._loading: dict[str, set[int]] = {}  # the shards of each running update
         self._loading_since: dict[str, float] = {}
-        self._has_plan = self._lacks_memory = False
+        self._has_plan = self._lacks_space = False
+        self._data_directory, self._disk_measured_at = data_directory, -float("inf")
+        self._disk_usage = DiskUsage(0, {})
+        self.shard_limits: dict[str, int] = {}
         catalog.add_removal_listener(self._forget_part_type)
 
     def _forget_part_type(self, name: str) -> None:
@@ -127,10 +136,9 @@ class ShardHost:
     async def delete_cached_blobs(self) -> None:
         """Spare the blobs of unfinished loads, unless the disk is full."""
         state = self._peers.get_state(self._peers.member)
-        names = await asyncio.to_thread(self._archives.list_cached_names)
-        stores = {name: (await self._archives.open_archive(name)).store.blobs for name in names}
+        stores = await self._open_cached_stores()
         relayed = await asyncio.to_thread(select_relayed_blobs, stores)
-        for name in names:
+        for name in stores:
             if self._has_plan and not (name in self._loading and state and state.can_write):
                 await (await self.open_replica(name)).delete_cached_blobs(relayed.get(name, ()))
 
@@ -158,6 +166,36 @@ class ShardHost:
             if name in shards
         )
 
+    async def _open_cached_stores(self) -> dict[str, BlobStore]:
+        names = await asyncio.to_thread(self._archives.list_cached_names)
+        return {name: (await self._archives.open_archive(name)).store.blobs for name in names}
+
+    async def _measure_disk(self) -> None:
+        if time.monotonic() - self._disk_measured_at > _DISK_MEASUREMENT_SECONDS:
+            stores = await self._open_cached_stores()
+            self._disk_usage = await asyncio.to_thread(
+                measure_disk_usage,
+                self._data_directory,
+                {name: blobs.directory for name, blobs in stores.items()},
+            )
+            self._disk_measured_at = time.monotonic()
+
+    def _update_shard_limits(self) -> None:
+        """The banks of this node's storage group are on its disk anyway."""
+        part_types, shard_bytes = self._catalog.part_types, {}
+        for name, head in self._catalog.heads.items():
+            if (part_type := part_types[name]).group != self._peers.member.group:
+                row_count = head.row_count // part_type.shard_count + 1
+                shard_bytes[name] = estimate_base_bytes(row_count, part_type.dimension)
+        held_counts = {name: len(self._list_held_shards(name)) for name in shard_bytes}
+        limits = compute_shard_limits(self._disk_usage, shard_bytes, held_counts)
+        limits = {
+            name: limit for name, limit in limits.items() if limit < part_types[name].shard_count
+        }
+        if limits != self.shard_limits:
+            self.shard_limits = limits
+            self._peers.own_state_changed.notify()
+
     async def _follow_head(self, name: str) -> None:
         started_at = self._loading_since[name] = time.monotonic()
         try:
@@ -174,10 +212,12 @@ class ShardHost:
             del self._loading[name], self._loading_since[name]
 
     async def update_shards(self) -> None:
+        await self._measure_disk()
         own = self._peers.member
         state = self._peers.get_state(own)
         if state is None or not state.can_score:
             return
+        self._update_shard_limits()
         plan, self._has_plan = self._placement.get_own_plan(), True
         self._assigned = {name: shards[own] for name, shards in plan.items() if own in shards}
         for name, replica in self.replicas.items():
@@ -188,20 +228,25 @@ class ShardHost:
             else:
                 self._surplus_since.pop(name, None)
             if self._get_surplus_seconds(name) > _HANDOVER_SECONDS or (
-                self._lacks_memory
+                self._lacks_space
                 and self._placement.is_served_elsewhere(name, surplus, plan.get(name, {}))
             ):
                 replica.release_shards(assigned)
-        self._lacks_memory = False
+        self._lacks_space = False
         served = {name: self._list_served_shards(name) for name in self._catalog.heads}
         self._residencies.update_residencies(self.replicas, served, state.shard_memory_bytes)
         for name, head in self._catalog.heads.items():
-            if not self._has_memory_for(name, shards := self._list_served_shards(name)):
-                shards, self._lacks_memory = self._list_held_shards(name), True
+            shards = self._list_served_shards(name)
+            fits_disk = len(shards) <= self.shard_limits.get(name, len(shards))
+            if not (fits_disk and self._has_memory_for(name, shards)):
+                shards, self._lacks_space = self._list_held_shards(name), True
             if shards and name in self.replicas:
                 self.replicas[name].adopt_head(head, shards)
             if shards and name not in self._loading:
+                is_added = not shards <= self._list_held_shards(name)
                 self._loading[name] = shards
+                if is_added:
+                    self._update_shard_limits()
                 start_background_task(self._follow_head(name), f"load of {name}")
         for replica in self.replicas.values():
             replica.unload_unused_versions()

@@ -35,6 +35,7 @@ def _create_host(member: Member, state: NodeState) -> Host:
         state.shard_memory_bytes,
         loaded_counts,
         state.feature_level >= 1,
+        state.shard_limits,
     )
 
 

@@ -37,6 +37,7 @@ class Host:
     memory_bytes: int
     loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, by part type
     reads_rows_from_disk: bool = False
+    shard_limits: Mapping[str, int] = field(default_factory=dict)  # by its disk; see disk_budget.py
 
 
 @dataclass(frozen=True)
@@ -101,7 +102,9 @@ class _Planner:
             free_bytes -= sum(
                 v for k, v in self._reserved_bytes[member].items() if k != demand.name
             )
-            return max(int(free_bytes // shard_bytes), 0)
+            disk_limit = self._hosts[member].shard_limits.get(demand.name, part_type.shard_count)
+            disk_count = disk_limit - len(assignment.get(member, ()))
+            return max(min(int(free_bytes // shard_bytes), disk_count), 0)
 
         remaining = list(range(part_type.shard_count))
         additions: Assignment = {}

@@ -1,0 +1,67 @@
+# The independent promise check of release 0.4.0
+
+## Problem
+
+This release replaced a node's sockets, TLS and scoring queue, the client's health table and the
+replicas' storage, and added packs, withdrawals, deletion and rollback detection. Its authors also
+changed the fault tests. A reader who wrote none of that code checked the promises again, on one
+machine of 32 cores with a load average of 100 to 200. No time below is a benchmark.
+
+## The promises, and what checks each
+
+| Promise | Check |
+| --- | --- |
+| P1 to P5, reviews, and a replica's verdicts | [The campaign's checker](../docs/internals/fault-tests.md), on every version and score |
+| A retraction or a withdrawal holds through faults and restores | The campaign's load; `restore_with_surviving_nodes` |
+| An old station disk never goes back a version, also without a quorum | `restore_line_disk`, `restore_line_disk_without_quorum` |
+| After snapshots of all nodes, no number gets two digests | `restore_snapshots_of_all_nodes` |
+| Rows on disk give an exact result or none | `corrupt_rows_on_disk`, `block_row_reads`; for nodes, a script below |
+| Packs lose no blob | `damage_packs`, the `pack-*` failpoints, and the audit of every disk after each run |
+| A resize is certified; a deleted bank never answers for its name's successor | `resize_while_merger_dies`, `reuse_deleted_name`; both are new |
+| An upgrade under load refuses no part | `benchmarks/rolling_upgrade.py`, which is new; `--previous-release` |
+| No silent pass after a stained calibration, a covered lens, blur or a held upload; stations work inside other programs | The reported faults' reproductions |
+
+## Runs
+
+Each run's faults were given with `--fault`, least-used first, so that few runs cover most kinds.
+The first two were drawn. Answers are scores and verdicts.
+
+RUNS
+
+## Findings
+
+None is in the product. All are tests that had stopped testing, or that predate a new rule.
+
+| What happened | Cause | Fix |
+| --- | --- | --- |
+| Eight faults of a rejoin waited 90 s and were skipped, with only a warning | The campaign knew by their module's directory that they need an empty disk, and the module had moved | It goes by the failpoint's name; a test names them |
+| 105 violations in seed 7101: "lost a part" | With the campaign's defect in the bank, a part that holds it would pass, and the whole-part check rightly refuses it | The checker accepts that only for a part into which the load put the defect, with that reason and exact distances |
+| 10 violations in seed 7301: an empty upload | The load scales its uploads by a quotient of capacities, which the new resize fault made 0 | At least 1 |
+| `--bank-scale 300` reached only 99,420 rows | The load fills a bank slowly | Scaled banks are filled first |
+| `--previous-release` left out station replicas and the faulty station | It still assumed 0.2.0 | It assumes 0.3.0 |
+| 38 of the safety rules no longer located their code | Refactoring | Each has its new code, and disabling it fails a test |
+| Two of those rules could be disabled without a failure | Their test called the merger's shard loader; nodes and stations have their own now | The test runs on both |
+| No test had most endpoints answer with other keys | That step was dropped when one endpoint with the station's own keys became sufficient | `test_a_running_replica_is_refused_by_most_endpoints_with_other_keys` |
+
+Wrong guesses from reading the code: that an urgent search on top of a paused one shares its thread's
+workspace (each takes its own from a pool); that a cancelled search frees its workspace under a worker
+that has joined it (only the end of a step finishes a search); and that a busy worker can consume an idle
+one's wake-up (it can, but it then wakes the next itself).
+
+## Checks that the authors had changed
+
+| Change | Verdict |
+| --- | --- |
+| Offline restarts pass `trust_stored_version=True` | As strict: that was the old default, and a new fault checks the new one |
+| The line PC calibrates with `exclude_outliers=False` | As strict, by the old rule. The campaign recomputes no threshold under the new default |
+| The audit of disks accepts packed blobs | As strict: it hashes each whole pack, and refuses a damaged one |
+| The checker leaves withdrawn rows out of the certificate | It also requires a request for each, and that each acknowledged one is applied for good |
+| A rejection survives `Restore` | Only for a snapshot, which has it |
+| `test_cluster_identity.py` | Stricter: both tests run with `auto`, and `local` must stop too |
+| `test_restores.py` | Weaker; see the findings |
+
+## Scripts
+
+SCRIPTS
+
+Not checked: separate machines, Windows, ARM, and a bank of 2M rows under faults.

@@ -26,7 +26,23 @@ machine of 32 cores with a load average of 100 to 200. No time below is a benchm
 Each run's faults were given with `--fault`, least-used first, so that few runs cover most kinds.
 The first two were drawn. Answers are scores and verdicts.
 
-RUNS
+| Commit | Store and seed | Faults | Versions | Answers | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 0f4f712 | etcd 7101 | 12 | 427 | 20,934 | 105: see the findings |
+| 0f4f712 | SQLite 7201 | 13 | 475 | 17,982 | 0 |
+| a4a5254 with the new faults | etcd 7301 | 8 | 551 | 18,226 | 10: see the findings |
+| a0e5106 | etcd 7401, `--bank-scale 300`: 99,420 rows | 7 | 77 | 8,291 | 0 |
+| c837f3a | etcd 7501 | 12 | 402 | 32,065 | 0 |
+| 21f3346 | SQLite 7502 | 12 | 305 | 23,341 | 0 |
+| e920af5 | SQLite 7504 | 12 | 131 | 12,450 | 0 |
+| ae00c37 | etcd 7505 | 10 | 196 | 12,162 | 0 |
+| ae00c37 | SQLite 7506 | 10 | 354 | 22,384 | 0 |
+| ae00c37 | etcd 7507 | 10 | 200 | 8,872 | 0 |
+| 83a21d3 | SQLite 7508 | 10 | 369 | 14,774 | 0 |
+| 83a21d3 | etcd 7509 | 10 | 159 | 9,574 | 0 |
+| 83a21d3 | etcd 7510 | 10 | 148 | 9,224 | 0 |
+| e920af5 | etcd 7701, starting on 0f6ea23 | 10 | 233 | 16,645 | 0 |
+| All | 14 runs, 116 kinds of fault | 146 | 4,027 | 226,924 | 115 |
 
 ## Findings
 
@@ -62,6 +78,19 @@ one's wake-up (it can, but it then wakes the next itself).
 
 ## Scripts
 
-SCRIPTS
+- `benchmarks/rolling_upgrade.py` from 0f6ea23, to 0f4f712 and to 83a21d3: none of 961 and 931 parts was
+  refused, two distances of each equalled a float64 scan, and each of 94 receipts was listed once.
+- The same stations on three nodes with 300,000 x 256 rows on disk (c837f3a). In turn, a node's bases
+  were overwritten in 3,000 places, deleted or truncated, and a node was paused or killed. None of 553 parts
+  was refused or wrong. Three receipts seemed to be missing: the script had listed before their version
+  was committed, and now waits for it.
+- 15 concurrent callers of one TLS node with 4 workers and 150,000 rows, with 1 to 12,000 patches, all
+  modes, cancellations and short timeouts: 1,544 answers with resident rows (0f4f712) and 1,219 with rows
+  on disk (ae00c37), none wrong. No descriptor leaked. Memory rose by 200 MB in the first of three rounds, and by
+  7 to 34 MB in each later one; that is too short to exclude a slow leak.
+- Plain HTTP on the TLS port, TLS 1.2, a slow reader, 100 abandoned frames and a stalled one were each
+  answered or closed, and left no descriptor.
+- Of the 23 reproductions of reported faults in verdicts, promises and platforms, 22 pass on 0f4f712 or
+  later. The other looks for a `memfd`, which no longer exists: stations share rows through the file cache.
 
 Not checked: separate machines, Windows, ARM, and a bank of 2M rows under faults.

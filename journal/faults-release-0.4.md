@@ -32,6 +32,7 @@ The first two were drawn. Answers are scores and verdicts.
 | 0f4f712 | SQLite 7201 | 13 | 475 | 17,982 | 0 |
 | a4a5254 with the new faults | etcd 7301 | 8 | 551 | 18,226 | 10: see the findings |
 | a0e5106 | etcd 7401, `--bank-scale 300`: 99,420 rows | 7 | 77 | 8,291 | 0 |
+| e920af5 with the filled banks | SQLite 7402, `--bank-scale 300`: 300,000 rows | 6 | 104 | 9,488 | 0 |
 | c837f3a | etcd 7501 | 12 | 402 | 32,065 | 0 |
 | 21f3346 | SQLite 7502 | 12 | 305 | 23,341 | 0 |
 | e920af5 | SQLite 7504 | 12 | 131 | 12,450 | 0 |
@@ -41,8 +42,14 @@ The first two were drawn. Answers are scores and verdicts.
 | 83a21d3 | SQLite 7508 | 10 | 369 | 14,774 | 0 |
 | 83a21d3 | etcd 7509 | 10 | 159 | 9,574 | 0 |
 | 83a21d3 | etcd 7510 | 10 | 148 | 9,224 | 0 |
+| 43c0aa0 | SQLite 7511 | 8 | 230 | 14,852 | 0 |
+| 43c0aa0 | etcd 7512 | 8 | 149 | 9,771 | 0 |
+| 43c0aa0 | SQLite 7513 | 6 | 281 | 16,829 | 0 |
 | e920af5 | etcd 7701, starting on 0f6ea23 | 10 | 233 | 16,645 | 0 |
-| All | 14 runs, 116 kinds of fault | 146 | 4,027 | 226,924 | 115 |
+| All | 18 runs, 121 kinds of fault | 174 | 4,791 | 277,864 | 115 |
+
+Seed 7402 was checked with an uncommitted variant of the float64 scan, in tiles and on 8 threads, and
+that still took 30 minutes. `station-after-renumbering` was again not reached.
 
 ## Findings
 

@@ -152,14 +152,6 @@ def test_overload_bounds_the_latency_of_the_parts_that_are_served(efficiency):
     assert max(map(max, node.latencies.values())) < 1.6 * MAX_BACKLOG_SECONDS
 
 
-def test_parts_that_wait_in_the_sockets_count_as_backlog():
-    node = SimulatedNode(1)
-    node.submit_job(HEALTHY)
-    assert not node.queue.measure_backlog(HEALTHY[:2], node.now)[1]
-    node.queue.unread_since = node.now - MAX_BACKLOG_SECONDS
-    assert node.queue.measure_backlog(HEALTHY[:2], node.now)[1]
-
-
 def test_only_measured_jobs_of_one_version_are_merged_and_idle_workers_get_a_share():
     node, flows = SimulatedNode(2), [(f"s{index}", "live", "door") for index in range(7)]
     node.run(0.1, *((1.0, flow) for flow in flows))

@@ -125,7 +125,6 @@ class FairQueue(Generic[J]):
         self.waiting: list[J] = []  # in order of rank
         self.running: list[Batch[J]] = []  # in order of their start
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
-        self.unread_since = math.inf  # since when the sockets have had events without a break
         self._accounts: dict[AccountKey, Account] = {}
         self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
         self._allowed_seconds, self._ranked_at = _ALLOWED_SECONDS, -math.inf
@@ -200,7 +199,6 @@ class FairQueue(Generic[J]):
                 seconds += max(batch.estimated_seconds - batch.used_seconds, 0.0)
         usage = self._usage.value + _OVERRUN_SECONDS  # Both sums decay and are updated together.
         seconds *= (self._busy_seconds.value + _OVERRUN_SECONDS) / usage / self._worker_count
-        seconds += max(now - self.unread_since, 0.0)  # at most, in its socket
         # Searches of any length may wait until each worker has a next one.
         return seconds, seconds > MAX_BACKLOG_SECONDS and count >= self._worker_count
 

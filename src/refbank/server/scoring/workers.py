@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import functools
 import logging
-import math
 import os
 import select
 import threading
@@ -33,7 +32,6 @@ _MAX_DEPTH = 16  # of searches on one worker's stack
 # Bounds the events between two slices, so that receiving cannot stop all searches.
 _MAX_EVENT_COUNT, _EVENTS_PER_POLL = 32, 4
 _RECEIVER_SHARE = 0.35  # of the workers, while jobs wait
-_MAX_UNREAD_SECONDS = 0.1  # after which all workers receive
 
 logger = logging.getLogger(__name__)
 
@@ -180,16 +178,12 @@ class ScoringWorkers:
         with self._lock:
             # More receivers would only wait for each other's GIL, while jobs wait for them.
             has_enough = self._polling_count >= _RECEIVER_SHARE * self.thread_count
-            # But parts that stay in their sockets can be neither ranked nor refused.
-            is_behind = time.monotonic() > self._queue.unread_since + _MAX_UNREAD_SECONDS
-            if self._idle_count or (has_enough and self._queue.waiting and not is_behind):
+            if self._idle_count or (has_enough and self._queue.waiting):
                 return
             self._polling_count += 1
         try:
             while max_count > 0 and not self._idle_count:
                 events = self._poller.poll(0, count := min(max_count, _EVENTS_PER_POLL))
-                since = min(self._queue.unread_since, time.monotonic())
-                self._queue.unread_since = since if len(events) == count else math.inf
                 for descriptor, _ in events:
                     self._handle_event(descriptor)
                 max_count = max_count - count if len(events) == count else 0
@@ -219,7 +213,7 @@ class ScoringWorkers:
         self._poll_sockets()
         with self._lock:
             if (work := self._queue.claim_work(self._idle_count)) is None:
-                self._idle_count, self._queue.unread_since = self._idle_count + 1, math.inf
+                self._idle_count += 1
             elif not work[1]:
                 search = self._searches[work[0]]
                 run_slice = search.run_slice

@@ -84,7 +84,31 @@ its niceness. Without the right to return, it never leaves it.
   the merges' priority. Its numeric constants stayed at 36, plus 19 in those files, 7 of which are OpenSSL's.
 - **A machine that served a quarter of the rate showed a bug.** Its host stole 45% of the time. Read `/proc/stat` first.
 
-## Still open
+## Result
 
-Beyond its limit a node does not degrade gracefully. Refusals and probes need the GIL as parts do, late
-parts make stations open more connections, and the served rate falls instead of staying at the peak.
+The highest rate at a p99 of 100 ms, with 2M rows, TLS and merges, on one 32-core Zen 3 machine. The two
+releases alternated, and the candidate was 6fa7cd4.
+
+| Parts/s | 0.3.0 | Now |
+| --- | --- | --- |
+| `clustered`, 8 cores | 121, 152, 125 | 505, 388, 505 |
+| The node's CPU for a part there, ms; the bare search took 5.5 to 5.9 | 10.0, 10.6, 10.9 | 8.0, 9.4, 8.2 |
+| `overlapping`, 20 cores | None down to 17; a p99 of 174 and 186 ms at the new rates | 71, 66, 45 |
+
+On `clustered` that is 0.29 to 0.38 of the simulated queue's limit, for a target of 0.75. The cores are
+half idle at that rate, and the GIL is the limit. On `overlapping`, a part costs 84 to 91 ms in the
+cluster and 46 to 55 alone. Joining did not cause that: 0.3.0 takes as long.
+
+## Still open: overload
+
+At four times its peak, the node served 768 parts/s, more than the peak of 617, where 0.3.0 served 45%
+of its own. But the p99 of those parts was 5 s, against 2.8 s and a target of 0.4. It was already 3.7 s at
+671 parts/s offered.
+
+The likely cause is the bound on receivers. When the GIL is the limit, parts wait in their sockets, the
+queue stays short, and nothing is refused. Without the bound, another machine had a p99 of 1.1 to 1.7 s.
+
+The commit "Count the parts that wait in their sockets as backlog" lifts the bound after 0.1 s of unread events,
+and adds that time to the backlog. In two pairs of runs on a machine with a load average of 30 to 200,
+it served 55 and 217 parts/s where the code without it served 114 and 322. That shows little, but nothing
+in its favor, so the next commit reverts it. Try it again on a quiet machine, each half alone.

@@ -136,6 +136,17 @@ def test_banks_of_a_stopped_node_move_only_if_it_stays_down(simulated_cluster, m
     assert list_served_names(simulated_cluster) == sorted(2 * NAMES)
 
 
+def test_banks_of_an_unreachable_node_move_only_after_a_delay(simulated_cluster, monkeypatch):
+    stop_members(simulated_cluster, [])
+    simulated_cluster.ready = MEMBERS[1:]
+    expected = list_served_names(simulated_cluster)
+    simulated_cluster.update_shards()
+    assert list_served_names(simulated_cluster) == expected != sorted(2 * NAMES)
+    monkeypatch.setattr("refbank.server.scoring.placement._UNREACHABLE_SECONDS", 0.0)
+    simulated_cluster.update_shards()
+    assert list_served_names(simulated_cluster) == sorted(2 * NAMES)
+
+
 def test_bank_is_loaded_at_once_when_all_of_its_replicas_stop(simulated_cluster):
     stop_members(simulated_cluster, [])
     holders = [m for m in MEMBERS if "p0" in simulated_cluster.list_held_names(m)]
@@ -143,7 +154,10 @@ def test_bank_is_loaded_at_once_when_all_of_its_replicas_stop(simulated_cluster)
     assert set(list_served_names(simulated_cluster)) == set(NAMES)
 
 
-def test_restarted_node_plans_as_if_it_still_held_its_banks(simulated_cluster, tmp_path):
+def test_restarted_node_plans_as_if_it_still_held_its_banks(
+    simulated_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("refbank.server.scoring.placement._UNREACHABLE_SECONDS", 0.0)
     for ready in (MEMBERS, *[MEMBERS[2:]] * 3):  # The plan now depends on what is loaded.
         simulated_cluster.ready = ready
         simulated_cluster.update_shards()

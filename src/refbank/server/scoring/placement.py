@@ -20,6 +20,7 @@ from refbank.system.files import read_checked_file
 
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
 _RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards
+_UNREACHABLE_SECONDS = 6.0  # the same for one whose heartbeats are late, as on a congested link
 
 
 class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,6 +45,7 @@ class Placement:
         self._catalog, self._peers = catalog, peers
         self._plans: dict[str, tuple[object, dict[str, Assignment]]] = {}
         self._stopped: dict[Member, tuple[NodeState, float]] = {}
+        self._last_seen: dict[Member, tuple[NodeState, float]] = {}
 
     def get_pools(self) -> dict[Member, str]:
         members = self._catalog.list_members()
@@ -71,10 +73,30 @@ class Placement:
         if now - stopped_at > _RESTART_SECONDS or not (state or stopped_state).can_load:
             del self._stopped[member]
             return None
-        for name, loaded in stopped_state.loaded.items():
-            if set(loaded.shards).difference(*(r.shards for r in self.list_replicas(name))):
-                return None
-        return _create_host(member, stopped_state)
+        return _create_host(member, stopped_state) if self._is_redundant(stopped_state) else None
+
+    def _find_unreachable_host(self, member: Member) -> Host | None:
+        """Return `member` as it was a moment ago, if others serve all of its shards.
+
+        Otherwise one late heartbeat would start downloads, which delay further heartbeats.
+        """
+        now = time.monotonic()
+        if (state := self._peers.get_state(member)) is not None:
+            self._last_seen[member] = (state, now)
+        elif member in self._last_seen:
+            state, seen_at = self._last_seen[member]
+            is_recent = now - seen_at < _UNREACHABLE_SECONDS
+            was_serving = state.can_score and state.can_load and state.loaded
+            if is_recent and was_serving and self._is_redundant(state):
+                return _create_host(member, state)
+        return None
+
+    def _is_redundant(self, state: NodeState) -> bool:
+        """Return whether the nodes that score now have every shard of `state`."""
+        return not any(
+            set(loaded.shards).difference(*(r.shards for r in self.list_replicas(name)))
+            for name, loaded in state.loaded.items()
+        )
 
     def _list_hosts(self, pool: str, excluded: Collection[Member]) -> list[Host]:
         loading: list[Host] = []
@@ -82,7 +104,7 @@ class Placement:
         for member, member_pool in self.get_pools().items():
             if member_pool != pool or member in excluded or member.is_spare:
                 continue
-            if host := self._find_restarting_host(member):
+            if host := self._find_unreachable_host(member) or self._find_restarting_host(member):
                 loading.append(host)
             # When many nodes start together, the first one must not be assigned every bank.
             elif (s := self._peers.get_state(member)) and (s.can_score or s.is_starting):

@@ -15,7 +15,6 @@ from refbank.replication.subscriber import LoadedVersion
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import NodeState
 from refbank.server.scoring.disk_budget import DiskUsage, compute_shard_limits
-from refbank.server.scoring.download_pacing import BYTES_PER_SECOND, DownloadPacer
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
@@ -54,19 +53,12 @@ class SimulatedCluster:
         self._memory_bytes = int(
             4.01 * Demand(part_type, 1024, 0).shard_bytes / MAX_DISK_OVERCOMMIT
         )
-        self.utilization = 0.0
         self.ready, self.starting, self.draining, self.hosts = [], [], [], {}
         for member in MEMBERS:
             peers = Mock(member=member, get_state=self.get_state)
             archives = AsyncMock(list_cached_names=list)
             host = self.hosts[member] = ShardHost(
-                catalog,
-                peers,
-                Placement(catalog, peers),
-                archives,
-                1,
-                directory,
-                lambda: self.utilization,
+                catalog, peers, Placement(catalog, peers), archives, 1, directory
             )
             archive = Mock(store=Mock(directory=directory, blobs=Mock(directory=directory)))
             host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
@@ -213,19 +205,3 @@ def test_shard_limits_count_stored_blobs_and_unfinished_downloads():
 
 def test_held_shards_fit_on_a_full_disk():
     assert compute_shard_limits(DiskUsage(0, {}), {"a": 100}, {"a": 2}) == {"a": 2}
-
-
-def test_downloads_wait_only_while_the_node_scores_and_the_bank_is_served(simulated_cluster):
-    reserve_delay = simulated_cluster.hosts[MEMBERS[0]]._reserve_download_delay
-    simulated_cluster.utilization = 0.3
-    assert reserve_delay("p0", 10**9) == 0
-    stop_members(simulated_cluster, [])
-    assert reserve_delay("p0", 10**9) > 0
-    simulated_cluster.utilization = 0.0
-    assert reserve_delay("p0", 10**9) == 0
-
-
-def test_concurrent_downloads_share_one_rate_and_save_none_while_idle():
-    pacer = DownloadPacer()
-    delays = [pacer.reserve_delay(BYTES_PER_SECOND, now) for now in (0.0, 0.0, 100.0)]
-    assert delays == pytest.approx([0.9, 1.9, 0.9])

@@ -106,7 +106,6 @@ class Node:
         placement = Placement(self.catalog, self.peers)
         self._last_state_path = config.data_directory / "last-state-1"  # 1 is the format version
         placement.restore_own_state(self._last_state_path)
-        workers = ScoringWorkers(config.scoring_thread_count or core_count)
         self.host = ShardHost(
             self.catalog,
             self.peers,
@@ -114,8 +113,8 @@ class Node:
             self.archives,
             merge_thread_count,
             config.data_directory,
-            workers.get_utilization,
         )
+        workers = ScoringWorkers(config.scoring_thread_count or core_count)
         self.scoring = ScoringService(
             self.coordinator, self.transport, placement, self.host, workers
         )

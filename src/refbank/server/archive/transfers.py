@@ -51,7 +51,6 @@ class BlobFetcher:
         # Outside the storage group's sites, transfers resume and can be read while they arrive.
         self.downloads: dict[str, Download] = {}
         self.progress = Signal()
-        self.reserve_delay: Callable[[int], float] = lambda _: 0.0  # seconds, for received bytes
         thread_count = max(count_available_cores() // 2, 1)
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
 
@@ -194,7 +193,6 @@ class BlobFetcher:
                     buffer += chunk
                     if len(buffer) >= _WRITE_BYTES:
                         await asyncio.to_thread(writer.write, memoryview(buffer))
-                        await asyncio.sleep(self.reserve_delay(len(buffer)))
                         buffer = bytearray()
                 await asyncio.to_thread(writer.write, memoryview(buffer))
                 await asyncio.to_thread(writer.commit, digest)

@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-import functools
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 from refbank.banks.disk_space import estimate_base_bytes
@@ -16,7 +15,6 @@ from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.distribution.cache import select_relayed_blobs
 from refbank.server.scoring.disk_budget import DiskUsage, compute_shard_limits, measure_disk_usage
-from refbank.server.scoring.download_pacing import DownloadPacer
 from refbank.server.scoring.placement import Placement, StageRequest
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand
 from refbank.server.scoring.replica import BankReplica
@@ -30,7 +28,6 @@ _HANDOVER_OVERCOMMIT = 1.25  # of the memory budget, for assigned and surplus sh
 _MIN_FAILURE_SECONDS = 5.0  # a shorter failure is not worth moving shards
 _FAILURE_EXPIRY_SECONDS = 30.0  # a node that no longer tries is then assigned shards again
 _DISK_MEASUREMENT_SECONDS = 2.0
-_MIN_PACED_UTILIZATION = 0.02  # of the scoring workers
 _MAX_LOAD_SECONDS = 900.0  # a longer load counts as stuck
 
 
@@ -68,7 +65,6 @@ class ShardHost:
         archives: Archives,
         thread_count: int,
         data_directory: Path,
-        get_utilization: Callable[[], float],
     ) -> None:
         self._catalog, self._peers, self._placement = catalog, peers, placement
         self._archives, self._thread_count = archives, thread_count
@@ -83,7 +79,6 @@ class ShardHost:
         self._data_directory, self._disk_measured_at = data_directory, -float("inf")
         self._disk_usage = DiskUsage(0, {})
         self.shard_limits: dict[str, int] = {}
-        self._get_utilization, self._pacer = get_utilization, DownloadPacer()
         catalog.add_removal_listener(self._forget_part_type)
 
     def _forget_part_type(self, name: str) -> None:
@@ -104,22 +99,9 @@ class ShardHost:
             message = f"Node {node_id} cannot load the head of {name}; its log has the cause."
             yield Problem("node_replica_stuck", f"{name}/{node_id}", message)
 
-    def _reserve_download_delay(self, name: str, byte_count: int) -> float:
-        """Durable copies, and a bank with a shard that no node serves, never wait."""
-        part_type = self._catalog.part_types.get(name)
-        if part_type is None or part_type.group == self._peers.member.group:
-            return 0.0
-        if self._get_utilization() < _MIN_PACED_UTILIZATION:
-            return 0.0
-        served_shards = {s for r in self._placement.list_replicas(name) for s in r.shards}
-        if len(served_shards) < part_type.shard_count:
-            return 0.0
-        return self._pacer.reserve_delay(byte_count, time.monotonic())
-
     async def open_replica(self, name: str) -> BankReplica:
         archive = await self._archives.open_archive(name)
         if name not in self.replicas:
-            archive.fetcher.reserve_delay = functools.partial(self._reserve_download_delay, name)
             self.replicas[name] = BankReplica(archive, self._peers, self._thread_count)
             self.replicas[name].planned_residency = self._residencies.plan.get(name, "rows")
         return self.replicas[name]

@@ -29,7 +29,7 @@ No checked answer was wrong (11,560 patches in B to D), and every upload was pub
 3. **Downloads competed with live parts.** A profile showed the event loop's thread at 100% of a core, decrypting a
    download, beside four workers at 27% each. A limit of 30 MB/s while a node scores was tried. The p99 before the loss fell from about 200 to 140 ms.
    **After the loss it was higher than without the limit.** The likely cause is that banks keep a single replica for longer. In run D, storage
-   nodes also still served some banks, after a restart of all scoring nodes. The limit was not adopted.
+   nodes also still served some banks, after a restart of all scoring nodes. The limit was not adopted; its code is in the reverted commit "Limit a node's downloads of shards while it scores".
 
 ## Harder data
 

@@ -94,10 +94,23 @@ releases alternated, and the candidate was 6fa7cd4.
 | `clustered`, 8 cores | 121, 152, 125 | 505, 388, 505 |
 | The node's CPU for a part there, ms; the bare search took 5.5 to 5.9 | 10.0, 10.6, 10.9 | 8.0, 9.4, 8.2 |
 | `overlapping`, 20 cores | None down to 17; a p99 of 174 and 186 ms at the new rates | 71, 66, 45 |
+| `layered`, untuned, 20 cores, on 43c0aa0; the host was contended in the third pair | 43, 35, none | 97, 97, none |
 
 On `clustered` that is 0.29 to 0.38 of the simulated queue's limit, for a target of 0.75. The cores are
 half idle at that rate, and the GIL is the limit. On `overlapping`, a part costs 84 to 91 ms in the
 cluster and 46 to 55 alone. Joining did not cause that: 0.3.0 takes as long.
+
+Trials of 8 s are noisy: 0.3.0 also passed 218 parts/s once on `clustered`, against which the gain is 2.3.
+On `layered` a part cost 62 to 66 ms against 0.3.0's 49 to 51, probably from joining, and 19 in a bare
+index. Those banks were filled by 0.3.0, so they lack the router of [search-mixtures.md](search-mixtures.md).
+
+## Still open: a fault's onset
+
+In one run of `fairness.py` on 2 cores, healthy stations had no refusal, but their p99 went from 55 to
+210 ms beside abandoned far parts, from 51 to 112 beside gain 1,000, and from 48 to 89 beside a flood. The
+five other faults stayed within 1.4 times. The likely cause is the onset: each of a new credential's
+parts counts as ordinary until it has overrun its own estimate, for one or two slices of 25 ms. Delaying
+all of the account's jobs at its first overrun has not been tried.
 
 ## Still open: overload
 

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from refbank.protocol.messages import Member, PartType
+from refbank.server.cluster.distribution_tree import list_sources
 from refbank.server.distribution import link_pacing
 from refbank.server.distribution.cache import (
     CachedBank,
@@ -19,7 +20,6 @@ from refbank.server.distribution.cache import (
     select_relayed_blobs,
 )
 from refbank.server.distribution.link_pacing import TARGET_DELAY_SECONDS, Pace, update_pace
-from refbank.server.distribution.sources import list_sources
 from refbank.storage.blobs import BlobStore
 
 PART_TYPE = PartType(

@@ -14,7 +14,7 @@ from refbank.banks.local_rows import list_stored_manifests
 from refbank.banks.store import read_manifest
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.manifests import list_replica_blobs
-from refbank.server.distribution.sources import list_plant_nodes
+from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
 

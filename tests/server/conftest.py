@@ -19,10 +19,11 @@ from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.peers import NodeState
-from refbank.server.ledger.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.merging.leases import Lease
 from refbank.server.merging.publication import MergeServices, Publication
+from refbank.server.review.screening import Screens
 from refbank.storage.sqlite_store import SqliteStore
 
 PART_TYPE = PartType(
@@ -82,8 +83,8 @@ class GroupNode:
         )
         self.ingest = Ingest(
             self.archive,
-            fenced,
             self._backlog,
+            Screens(),
             ReceiptSigner(lambda: SigningKey("secret")),
         )
         self.after_merge = AsyncMock()

@@ -9,7 +9,7 @@ from refbank.errors import ConflictError, OverloadedError, UnavailableError
 from refbank.server.archive import archive
 from refbank.server.archive.archive import StoreRequest
 from refbank.server.cluster import keys
-from refbank.server.ledger import ingest
+from refbank.server.ingest import ingest
 
 PENDING_KEY = keys.PENDING + "p"
 

@@ -92,7 +92,7 @@ async def test_a_long_history_is_sampled_and_its_reference_reused_until_a_retrac
     nodes, create_rows, monkeypatch
 ):
     monkeypatch.setattr(screening, "_NEWEST_COUNT", 1)
-    node, screen, receipts = nodes[0], nodes[0].archive.screen, []
+    node, screen, receipts = nodes[0], screening.Screen(nodes[0].archive), []
 
     async def publish_rows(row_count):
         query = ContributionQuery(station_id="s", sequence=len(receipts), skip_review=True)

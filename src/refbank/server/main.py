@@ -27,7 +27,7 @@ from refbank.server.api.connections import Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig, read_node_config
-from refbank.server.identity.gate import Gate
+from refbank.server.gate import Gate
 from refbank.server.logs import configure_logging
 from refbank.server.network.openssl import create_tls_factory
 from refbank.server.network.streams import Stream

@@ -14,6 +14,7 @@ from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.messages import Credential
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
@@ -31,8 +32,10 @@ from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
-from refbank.server.ledger.orphans import SEARCH_INTERVAL_SECONDS, Orphans
-from refbank.server.ledger.rollbacks import Rollbacks
+from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.orphans import SEARCH_INTERVAL_SECONDS, Orphans
+from refbank.server.ingest.rollbacks import Rollbacks
+from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.membership.rejoin import Rejoin
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
@@ -42,6 +45,7 @@ from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
+from refbank.server.review.screening import Screens
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
@@ -135,6 +139,7 @@ class Node:
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )
+        self._screens, self.receipt_signer = Screens(), ReceiptSigner(self.keyring.get_signing_key)
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
@@ -179,6 +184,9 @@ class Node:
         if credential.credential_id in self.catalog.revoked_ids:
             raise AuthenticationError(f"credential_id={credential.credential_id!r} is revoked")
 
+    def create_ingest(self, archive: Archive) -> Ingest:
+        return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
+
     def get_state(self) -> NodeState:
         return NodeState(
             node_id=self.config.node_id,
@@ -216,7 +224,7 @@ class Node:
         logger.info("kernels are compiled")
 
     async def run(self) -> None:
-        """Run until cancelled. Return to restart: with a spare's new roles, or when outvoted."""
+        """Run until cancelled. Return to restart: with a spare's new roles, or if superseded."""
         peers, changed = self.peers, self.catalog.changed
         loops = [
             self._compile_kernels(),

@@ -23,13 +23,13 @@ from refbank.protocol.messages import (
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
+from refbank.server.ledger.held_uploads import decode_held_entries
 from refbank.server.ledger.tail import Tail
 from refbank.server.problems import (
     create_missing_report_problem,
     list_late_publications,
     list_problems,
 )
-from refbank.server.review.held_uploads import decode_held_entries
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
 from refbank.server.station_reports import StationReports

@@ -50,9 +50,8 @@ from refbank.server.api.routes import (
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
-from refbank.server.ledger.bulk_retractions import retract_contributions
-from refbank.server.ledger.ingest import Ingest
-from refbank.server.ledger.receipt_signatures import ReceiptSigner
+from refbank.server.ingest.bulk_retractions import retract_contributions
+from refbank.server.ingest.ingest import Ingest
 from refbank.server.node import Node
 
 _MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
@@ -69,7 +68,7 @@ class AdmissionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ContributionApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._signer = node, ReceiptSigner(node.keyring.get_signing_key)
+        self._node = node
         self._resend_delays = ResendDelays()
 
     def list_endpoints(self) -> list[Endpoint]:
@@ -99,7 +98,7 @@ class ContributionApi:
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Ingest]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        return archive, Ingest(archive, archive.coordinator, self._node.backlog, self._signer)
+        return archive, self._node.create_ingest(archive)
 
     async def submit_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, ContributionQuery)

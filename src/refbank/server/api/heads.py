@@ -16,7 +16,7 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, PART_TYPE, Endpoint
-from refbank.server.ledger.rollbacks import read_own_statement
+from refbank.server.ingest.rollbacks import read_own_statement
 from refbank.server.node import Node
 
 

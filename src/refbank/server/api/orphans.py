@@ -11,9 +11,7 @@ from refbank.protocol.orphans import OrphanRequest
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.entry_copies import ENTRY_COPIES_PATH, read_all_copies
-from refbank.server.ledger.ingest import Ingest
-from refbank.server.ledger.orphans import ORPHANS_PATH
-from refbank.server.ledger.receipt_signatures import ReceiptSigner
+from refbank.server.ingest.orphans import ORPHANS_PATH
 from refbank.server.node import Node
 
 
@@ -45,9 +43,7 @@ class OrphanApi:
     async def restore_orphans(self, request: web.Request) -> web.Response:
         node, message = self._node, await read_message(request, OrphanRequest)
         archive = await node.archives.open_archive(_get_part_type(request))
-        ingest = Ingest(
-            archive, archive.coordinator, node.backlog, ReceiptSigner(node.keyring.get_signing_key)
-        )
+        ingest = node.create_ingest(archive)
         return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
 
     async def discard_orphans(self, request: web.Request) -> web.Response:

@@ -12,10 +12,9 @@ from refbank.protocol.reviews import Rejection, RejectionRequest
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.archive import Archive
-from refbank.server.ledger.ingest import Ingest
-from refbank.server.ledger.receipt_signatures import ReceiptSigner, trust_receipt_key
+from refbank.server.ingest.reviews import Reviews
+from refbank.server.ledger.receipt_signatures import trust_receipt_key
 from refbank.server.node import Node
-from refbank.server.review.reviews import Reviews
 
 _CONCURRENT_APPROVAL_COUNT = 2  # each has its vectors in memory
 
@@ -26,7 +25,7 @@ def _get_contribution_id(request: web.Request) -> str:
 
 class ReviewApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._signer = node, ReceiptSigner(node.keyring.get_signing_key)
+        self._node = node
         self._approvals = asyncio.Semaphore(_CONCURRENT_APPROVAL_COUNT)
 
     def list_endpoints(self) -> list[Endpoint]:
@@ -49,7 +48,7 @@ class ReviewApi:
 
     async def _open_reviews(self, request: web.Request) -> Reviews:
         node, archive = self._node, await self._open_archive(request)
-        ingest = Ingest(archive, archive.coordinator, node.backlog, self._signer)
+        ingest = node.create_ingest(archive)
         return Reviews(archive, archive.coordinator, ingest)
 
     async def list_held_contributions(self, request: web.Request) -> web.Response:
@@ -77,7 +76,9 @@ class ReviewApi:
         return create_json_response(await reviews.reject_contribution(contribution_id, rejection))
 
     async def list_receipt_keys(self, _: web.Request) -> web.Response:
-        return create_json_response(await self._signer.list_trusted_keys(self._node.coordinator))
+        return create_json_response(
+            await self._node.receipt_signer.list_trusted_keys(self._node.coordinator)
+        )
 
     async def restore_receipt_key(self, request: web.Request) -> web.Response:
         await trust_receipt_key(self._node.coordinator, request.match_info["public_key"])

@@ -20,9 +20,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.archive import Archive
-from refbank.server.ledger.ingest import Ingest
-from refbank.server.ledger.receipt_signatures import ReceiptSigner
-from refbank.server.ledger.withdrawals import Withdrawals
+from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.node import Node
 
 
@@ -32,7 +30,7 @@ class VectorPath(msgspec.Struct, frozen=True):
 
 class WithdrawalApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._signer = node, ReceiptSigner(node.keyring.get_signing_key)
+        self._node = node
 
     def list_endpoints(self) -> list[Endpoint]:
         vector = PART_TYPE + "/vectors/{vector_id}"
@@ -45,7 +43,7 @@ class WithdrawalApi:
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Withdrawals]:
         node = self._node
         archive = await node.archives.open_archive(request.match_info["part_type"])
-        ingest = Ingest(archive, archive.coordinator, node.backlog, self._signer)
+        ingest = node.create_ingest(archive)
         return archive, Withdrawals(archive, ingest)
 
     async def _find_record(self, archive: Archive, vector_id: int) -> ContributionRecord:

@@ -29,9 +29,8 @@ from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Head, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal
+from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
-from refbank.server.review.held_uploads import list_held_blobs
-from refbank.server.review.screening import Screen
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import Digests, decode_digests
 from refbank.system.files import sync_directory, sync_file
@@ -76,7 +75,6 @@ class Archive:
         self.compaction = PreparedCompaction(self.fetcher)
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
-        self.screen = Screen(name, store, coordinator, self.fetcher, self.catch_up)
         self._catch_up_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0

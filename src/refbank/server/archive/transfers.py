@@ -24,9 +24,9 @@ from refbank.replication.downloads import (
 )
 from refbank.replication.reconstruction import Reconstructor
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import Signal, SingleFlight
-from refbank.server.distribution.sources import list_plant_nodes
 from refbank.storage.blobs import BlobStore, MissingBlobError, run_with_blobs
 from refbank.system.cores import count_available_cores
 

@@ -12,8 +12,8 @@ from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.distribution_tree import list_sources
 from refbank.server.concurrency import Signal
-from refbank.server.distribution.sources import list_sources
 
 _CATALOG_LAG_SECONDS = 2.0  # another node may have announced a head that this one learns soon
 _LIVE_MEMBERS_SECONDS = 1.0

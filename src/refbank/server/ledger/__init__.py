@@ -1,1 +1,1 @@
-"""Acknowledges contributions and retractions, and reads the unpublished tail."""
+"""The ledger's records in the metadata store, and the decisions that follow from them."""

@@ -22,7 +22,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.rollbacks import refuse_after_rollback
+from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace

@@ -15,9 +15,9 @@ from refbank.protocol.reviews import HeldContribution
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger import held_uploads
+from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import Upload, check_quota
-from refbank.server.review import held_uploads
-from refbank.server.review.held_uploads import HeldEntry
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors
 

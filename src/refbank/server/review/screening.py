@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -16,13 +15,11 @@ import numpy as np
 
 from refbank.banks.contributions import ContributionTable
 from refbank.banks.history import compute_id_key
-from refbank.banks.store import PartTypeStore
 from refbank.banks.vector_reader import VectorReader
 from refbank.protocol.ledger import LedgerEntry
-from refbank.server.archive.transfers import BlobFetcher
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head, decode_head
-from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.catalog import decode_head
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Tail
 from refbank.server.review.outliers import Reference
@@ -80,16 +77,9 @@ class _Snapshot:
 
 
 class Screen:
-    def __init__(
-        self,
-        name: str,
-        store: PartTypeStore,
-        coordinator: Coordinator,
-        fetcher: BlobFetcher,
-        catch_up: Callable[[Head | None], Awaitable[None]],
-    ) -> None:
-        self._name, self._store = name, store
-        self._coordinator, self._fetcher, self._catch_up = coordinator, fetcher, catch_up
+    def __init__(self, archive: Archive) -> None:
+        self._archive, self._name, self._store = archive, archive.name, archive.store
+        self._coordinator, self._fetcher = archive.coordinator, archive.fetcher
         self._snapshot: _Snapshot | None = None
         self._snapshot_lock = asyncio.Lock()
 
@@ -149,17 +139,12 @@ class Screen:
                 return snapshot
             reads = [keys.HEADS + self._name, keys.format_entry_prefix(self._name)]
             result = await self._coordinator.transact(reads=reads)
-            await self._catch_up(decode_head(result.records, self._name))
+            await self._archive.catch_up(decode_head(result.records, self._name))
             tail = Tail.decode(result.records, self._name)
             if snapshot is None or (snapshot.head, snapshot.tail) != (get_head(), tail):
-                if self._snapshot is None:
-                    asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._drop_snapshot)
                 snapshot = await self._fetcher.read_locally(self._create_snapshot, tail)
                 self._snapshot = snapshot
             return snapshot
-
-    def _drop_snapshot(self) -> None:
-        self._snapshot = None
 
     async def _assess_upload(
         self, station_id: str, vectors: Vectors, influence: ScreeningState
@@ -207,6 +192,19 @@ class Screen:
             )
             if stored.succeeded:
                 return None
+
+
+class Screens:
+    """A node's Screens, each of which is dropped `_CACHE_SECONDS` after its creation."""
+
+    def __init__(self) -> None:
+        self._screens: dict[Archive, Screen] = {}
+
+    def get_screen(self, archive: Archive) -> Screen:
+        if archive not in self._screens:
+            self._screens[archive] = Screen(archive)
+            asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._screens.pop, archive)
+        return self._screens[archive]
 
 
 def encode_approval(upload: Upload) -> dict[str, bytes]:

@@ -24,9 +24,9 @@ from refbank.protocol.withdrawals import (
 )
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.ledger.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest
+from refbank.server.ledger import held_uploads
 from refbank.server.ledger.tail import Tail, format_entry_keys
-from refbank.server.review import held_uploads
 from refbank.storage.metadata import TransactionResult
 
 # The search for a batch starts this long before its approval, in case the station's clock jumped.

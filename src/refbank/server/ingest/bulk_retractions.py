@@ -10,7 +10,7 @@ import msgspec
 from refbank.protocol.ledger import ContributionRecord, Retraction, UnmatchedRetraction
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.ledger.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest
 
 _TRANSACTION_RETRACTION_COUNT = 45  # Each takes two of a transaction's 100 operations.
 _REPLICATED_RETRACTION_COUNT = 1000

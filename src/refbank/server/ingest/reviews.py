@@ -18,11 +18,11 @@ from refbank.protocol.reviews import RECENT_UPLOAD_SECONDS, HeldContribution, Re
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest
+from refbank.server.ledger import held_uploads
+from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import Upload, create_review_error
 from refbank.server.ledger.tail import Tail
-from refbank.server.review import held_uploads
-from refbank.server.review.held_uploads import HeldEntry
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 

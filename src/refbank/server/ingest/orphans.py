@@ -20,7 +20,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ledger.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
 from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
 from refbank.storage.blobs import MissingBlobError

@@ -30,7 +30,9 @@ from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
-from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ingest.rollbacks import refuse_after_rollback
+from refbank.server.ledger import held_uploads
+from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import (
     KnownUploads,
     Screening,
@@ -41,17 +43,14 @@ from refbank.server.ledger.ingest_decision import (
     get_hold_reason,
 )
 from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
-from refbank.server.ledger.rollbacks import refuse_after_rollback
 from refbank.server.ledger.tail import ENTRY_DECODER, Entry, Tail, format_entry_keys
 from refbank.server.ledger.unmatched_retractions import (
     decode_unmatched_retractions,
     find_unmatched_retraction,
     may_be_resent,
 )
-from refbank.server.review import held_uploads
 from refbank.server.review.held_upload_writer import HeldUploadWriter
-from refbank.server.review.held_uploads import HeldEntry
-from refbank.server.review.screening import encode_approval
+from refbank.server.review.screening import Screens, encode_approval
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -84,11 +83,11 @@ def _list_review_keys(upload: Upload) -> list[str]:
 
 class Ingest:
     def __init__(
-        self, archive: Archive, coordinator: Coordinator, backlog: Backlog, signer: ReceiptSigner
+        self, archive: Archive, backlog: Backlog, screens: Screens, signer: ReceiptSigner
     ) -> None:
-        self._archive, self._coordinator, self._backlog = archive, coordinator, backlog
-        self._signer = signer
-        self.held_writer = HeldUploadWriter(archive, coordinator, self._replicate_blob)
+        self._archive, self._coordinator, self._backlog = archive, archive.coordinator, backlog
+        self._screens, self._signer = screens, signer
+        self.held_writer = HeldUploadWriter(archive, archive.coordinator, self._replicate_blob)
         self._name, self._history = archive.name, archive.store.history
         self._head_key, self._hold_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
         self._rollback_key = keys.ROLLBACKS + archive.name
@@ -233,7 +232,8 @@ class Ingest:
             ):  # Its vectors enter no version, so nothing holds it.
                 known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
-                screening = Screening(await archive.screen.find_hold_reason(upload, vectors))
+                screen = self._screens.get_screen(archive)
+                screening = Screening(await screen.find_hold_reason(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)

@@ -1,0 +1,1 @@
+"""Writes to the ledger: acknowledgements, reviews, retractions and withdrawals."""

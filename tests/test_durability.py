@@ -13,7 +13,7 @@ from refbank.client.calls.versions import VersionCalls
 from refbank.errors import UnavailableError
 from refbank.protocol.ledger import Retraction
 from refbank.server.archive.entry_copies import EntryCopies
-from refbank.station.contributions.database import Database
+from refbank.station.database import Database
 from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.etcd_store import EtcdStore, encode_transaction

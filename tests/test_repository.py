@@ -1,6 +1,7 @@
 """Keeps the source layout and the documents consistent."""
 
 import ast
+import graphlib
 import re
 from pathlib import Path
 
@@ -8,7 +9,7 @@ ROOT_DIRECTORY = Path(__file__).parents[1]
 SOURCE_DIRECTORY = ROOT_DIRECTORY / "src" / "refbank"
 
 
-def list_imported_packages(path):
+def list_imported_names(path):
     names = []
     for node in ast.walk(ast.parse(path.read_bytes())):
         if isinstance(node, ast.Import):
@@ -16,7 +17,13 @@ def list_imported_packages(path):
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, f"{path} has a relative import"
             names += [f"{node.module}.{alias.name}" for alias in node.names]
-    return {name.split(".")[1] for name in names if name.startswith("refbank.")}
+    return names
+
+
+def list_imported_packages(path, parent="refbank"):
+    """Return the modules and packages directly below `parent` that `path` imports from."""
+    names = [name for name in list_imported_names(path) if name.startswith(f"{parent}.")]
+    return {name.removeprefix(f"{parent}.").partition(".")[0] for name in names}
 
 
 def read_prose(path):
@@ -39,12 +46,16 @@ def test_packages_import_only_those_above_them_in_the_architecture_guide():
         assert not list_imported_packages(path) & set(layers), path
 
 
-def test_packages_that_admit_a_node_import_no_later_one():
-    names = ["identity", "rejoin", "etcd", "membership"]
-    for index, name in enumerate(names):
-        for path in (SOURCE_DIRECTORY / "server" / name).glob("*.py"):
-            imported = re.findall(r"refbank\.server\.(\w+)", path.read_text("utf-8"))
-            assert not set(imported) & set(names[index + 1 :]), path
+def test_no_package_has_an_import_cycle_among_its_modules_and_subpackages():
+    for directory in (path.parent for path in SOURCE_DIRECTORY.rglob("__init__.py")):
+        parent = ".".join(directory.relative_to(SOURCE_DIRECTORY.parent).parts)
+        if parent in ("refbank.search", "refbank.search.cpu"):  # An index's parts build themselves.
+            continue
+        graph = graphlib.TopologicalSorter()
+        for path in directory.rglob("*.py"):
+            name = path.relative_to(directory).with_suffix("").parts[0]
+            graph.add(name, *list_imported_packages(path, parent) - {name})
+        graph.prepare()  # Raises CycleError with the names in the cycle.
 
 
 def test_only_the_demo_imports_the_testing_package():

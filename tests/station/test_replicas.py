@@ -18,8 +18,8 @@ from refbank.client.version_source import ClusterVersionSource
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.scoring import local_scorer
 from refbank.search import KernelCheckError
-from refbank.station.inspection import floor as floor_module
-from refbank.station.inspection.calibration import Calibrator
+from refbank.station import floor as floor_module
+from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import subscriber as subscriber_module

@@ -14,7 +14,7 @@ import pytest
 from refbank import Client
 from refbank.protocol.manifests import list_replica_blobs
 from refbank.replication import row_files, shard_loading
-from refbank.station.inspection import floor as floor_module
+from refbank.station import floor as floor_module
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import stored_codes
 from refbank.station.replica import subscriber as subscriber_module

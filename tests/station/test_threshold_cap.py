@@ -3,8 +3,8 @@
 import pytest
 
 from refbank import errors
-from refbank.station.inspection.calibration import Calibrator
-from refbank.station.inspection.threshold_rule import Calibration, cap_calibration
+from refbank.station.calibration.calibrator import Calibrator
+from refbank.station.calibration.threshold_rule import Calibration, cap_calibration
 from refbank.station.state_files import read_state_file, write_state_file
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.scores import ScoreResult
-from refbank.station.inspection.calibration import Calibrator
+from refbank.station.calibration.calibrator import Calibrator
 
 
 def assert_omits_the_rest(actual, full, threshold):

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.station.inspection.calibration import Calibrator
-from refbank.station.inspection.threshold_rule import compute_threshold_rank
+from refbank.station.calibration.calibrator import Calibrator
+from refbank.station.calibration.threshold_rule import compute_threshold_rank
 from refbank.station.part_type_client import PartTypeClient
 
 

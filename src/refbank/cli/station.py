@@ -17,9 +17,9 @@ from refbank.server.logs import configure_logging
 from refbank.station.audit.explanation import Explanation, explain_verdict
 from refbank.station.audit.records import validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
-from refbank.station.contributions.database import DATABASE_FILE_NAME, read_stored_properties
+from refbank.station.calibration.threshold_rule import Calibration
+from refbank.station.database import DATABASE_FILE_NAME, read_stored_properties
 from refbank.station.inspection.calibration_export import export_to_file
-from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.service.config import read_service_config
 from refbank.station.service.main import open_station, run_service
 from refbank.system.files import check_suffix

@@ -1,6 +1,6 @@
 """What runs beside a camera: the local reference set, the outbox, calibration and verdicts."""
 
-from refbank.station.inspection.threshold_rule import Calibration
+from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.results import HeldUpload, KnownDefectState, StationState, Verdict
 from refbank.station.station import Station
 

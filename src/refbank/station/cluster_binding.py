@@ -14,7 +14,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     format_cluster,
 )
-from refbank.station.inspection.floor import VersionFloor
+from refbank.station.floor import VersionFloor
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 

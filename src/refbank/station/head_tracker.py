@@ -19,7 +19,7 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.contributions.retractions import RetractionLog
+from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 
 _POLL_SECONDS = 10.0

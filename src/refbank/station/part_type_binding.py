@@ -7,7 +7,7 @@ import contextlib
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.messages import PartType
-from refbank.station.contributions.database import Database
+from refbank.station.database import Database
 
 
 class PartTypeBinding:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search import Residency
-from refbank.station.inspection.threshold_rule import Calibration
+from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
 

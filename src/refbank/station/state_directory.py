@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.errors import ConflictError
-from refbank.station.contributions.database import DATABASE_FILE_NAME, Database
-from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME
+from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME
+from refbank.station.database import DATABASE_FILE_NAME, Database
 from refbank.system.files import AtomicFile, lock_directory
 
 

@@ -14,15 +14,15 @@ from refbank.protocol.stations import (
     StationReport,
 )
 from refbank.station.audit.trail import AuditTrail
+from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.contributions.database import Database
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
 from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.contributions.withdrawals import list_withdrawn_batches
-from refbank.station.inspection.calibration import Calibrator
-from refbank.station.inspection.floor import VersionFloor
+from refbank.station.database import Database
+from refbank.station.floor import VersionFloor
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor

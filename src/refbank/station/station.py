@@ -35,23 +35,23 @@ from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.stations import ReceivedReport
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES, AuditTrail
+from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
+from refbank.station.calibration.part_shapes import convert_to_part
+from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.approvals import Approvals
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
+from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection import calibration_export
-from refbank.station.inspection.calibration import CALIBRATION_FILE_NAME, Calibrator
-from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
-from refbank.station.inspection.part_shapes import convert_to_part
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
-from refbank.station.inspection.threshold_rule import Calibration
 from refbank.station.options import check_inspection_options, check_limits, resolve_thread_count
 from refbank.station.part_type_binding import PartTypeBinding
 from refbank.station.part_type_client import PartTypeClient

@@ -10,11 +10,11 @@ from typing import Any
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
-from refbank.station.contributions.database import Database
+from refbank.station.calibration.part_model import PartModel, summarize_part
+from refbank.station.calibration.part_shapes import find_part_patch_count
+from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
 from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.station.inspection.part_model import PartModel, summarize_part
-from refbank.station.inspection.part_shapes import find_part_patch_count
-from refbank.station.inspection.shift_window import WINDOW_PART_COUNT, ShiftWindow
+from refbank.station.database import Database
 from refbank.vectors import convert_to_array, reshape_to_rows
 
 _SHIFT_REASON = "it was approved during a shift of the inspected parts"

@@ -17,13 +17,11 @@ from refbank.errors import (
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt, compute_contribution_id
 from refbank.protocol.manifests import Manifest
-from refbank.station.contributions.database import Database
 from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.lost_entries import rebuild_entry
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.quarantine import Neighborhood, Quarantine, measure_novelties
 from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.station.contributions.retractions import RetractionLog, repeat_retraction
 from refbank.station.contributions.row_origins import create_origins
 from refbank.station.contributions.summary import POOL_BYTES
 from refbank.station.contributions.untracked_contributions import (
@@ -31,7 +29,9 @@ from refbank.station.contributions.untracked_contributions import (
     ForeignContributions,
 )
 from refbank.station.contributions.withdrawals import BatchWithdrawals
+from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
+from refbank.station.retraction_log import RetractionLog, repeat_retraction
 from refbank.vectors import Vectors, compute_vectors_digest
 
 _Records = dict[str, ContributionRecord]  # by digest

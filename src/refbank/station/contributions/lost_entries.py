@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import numpy as np
 
-from refbank.station.contributions.database import Database
 from refbank.station.contributions.outbox import Outbox, OutboxEntry, compute_fingerprints
 from refbank.station.contributions.reference_set import PatchState, ReferenceSet
+from refbank.station.database import Database
 
 
 def rebuild_entry(database: Database, reference_set: ReferenceSet, entry: OutboxEntry) -> None:

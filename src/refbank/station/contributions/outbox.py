@@ -11,7 +11,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.protocol.ledger import Receipt
-from refbank.station.contributions.database import Database
+from refbank.station.database import Database
 from refbank.vectors import Vectors, compute_vectors_digest
 
 _QUARANTINED_ORIGIN = -1  # replaces the batch ID of a row that must not be sent

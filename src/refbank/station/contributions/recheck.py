@@ -9,12 +9,12 @@ from numpy.typing import NDArray
 
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
-from refbank.station.contributions.database import Database
 from refbank.station.contributions.redundant_patches import (
     NOVEL_DISTANCE,
     compute_fallback_distances,
 )
 from refbank.station.contributions.reference_set import ReferenceSet, Segment
+from refbank.station.database import Database
 from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import VectorIds, Vectors
 

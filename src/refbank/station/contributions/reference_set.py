@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
-from refbank.station.contributions.database import Database
+from refbank.station.database import Database
 from refbank.vectors import Vectors, convert_to_rows
 
 _SEGMENT_BYTES = 4 * 2**20

@@ -16,7 +16,6 @@ from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.contributions.database import Database, Properties
 from refbank.station.contributions.delivery import Delivery
 from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
@@ -28,6 +27,7 @@ from refbank.station.contributions.redundant_patches import (
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
 from refbank.station.contributions.withdrawals import BatchWithdrawals
+from refbank.station.database import Database, Properties
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Vectors

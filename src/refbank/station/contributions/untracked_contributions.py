@@ -12,7 +12,7 @@ import msgspec
 
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
-from refbank.station.contributions.database import Database
+from refbank.station.database import Database
 
 _REMEMBERED_SYNC_COUNT = 24
 _RECENT_SYNC_COUNT = 3

@@ -21,13 +21,13 @@ from refbank.errors import (
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Withdrawal, compute_contribution_id
 from refbank.protocol.withdrawals import RowSelection
-from refbank.station.contributions.database import Database
 from refbank.station.contributions.near_copies import NearCopies
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.station.contributions.retractions import RetractionLog, repeat_withdrawals
 from refbank.station.contributions.row_origins import find_row_batch_ids
+from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
+from refbank.station.retraction_log import RetractionLog, repeat_withdrawals
 
 logger = logging.getLogger(__name__)
 

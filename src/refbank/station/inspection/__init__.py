@@ -1,1 +1,1 @@
-"""Calibration and verdicts."""
+"""Verdicts, and the checks that a part must pass besides its score."""

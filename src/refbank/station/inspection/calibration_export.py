@@ -18,11 +18,11 @@ import numpy as np
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import decode_record
 from refbank.protocol.limits import validate_name
-from refbank.station.contributions.database import Properties
-from refbank.station.inspection.calibration import read_stored_calibration
+from refbank.station.calibration.calibrator import read_stored_calibration
+from refbank.station.calibration.held_out_parts import PartsFile
+from refbank.station.calibration.threshold_rule import Calibration
+from refbank.station.database import Properties
 from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
-from refbank.station.inspection.held_out_parts import PartsFile
-from refbank.station.inspection.threshold_rule import Calibration
 from refbank.system.files import replace_file, sync_file
 from refbank.vectors import Vectors
 

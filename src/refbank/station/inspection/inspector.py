@@ -17,14 +17,14 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.scorer import BankScorer
+from refbank.station.calibration.calibrator import Calibrator, Threshold
+from refbank.station.calibration.part_shapes import check_grid_width
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
-from refbank.station.inspection.calibration import Calibrator, Threshold
-from refbank.station.inspection.floor import VersionFloor
 from refbank.station.inspection.freshness import check_freshness
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OpeningCheck
-from refbank.station.inspection.part_shapes import check_grid_width
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath

@@ -20,7 +20,7 @@ from refbank.errors import (
 )
 from refbank.protocol.call_options import Priority
 from refbank.protocol.scores import ScoreResult
-from refbank.station.inspection.calibration import Threshold
+from refbank.station.calibration.calibrator import Threshold
 from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import KnownDefectState, Verdict

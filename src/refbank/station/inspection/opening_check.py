@@ -11,7 +11,7 @@ import time
 
 from refbank.errors import ForeignClusterError, RefbankError, UnavailableError
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.inspection.floor import VersionFloor
+from refbank.station.floor import VersionFloor
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 

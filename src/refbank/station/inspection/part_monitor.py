@@ -11,10 +11,10 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from refbank.station.inspection.calibration import Calibrator
-from refbank.station.inspection.held_out_parts import HeldOutParts
-from refbank.station.inspection.part_model import summarize_part
-from refbank.station.inspection.shift_window import ShiftWindow
+from refbank.station.calibration.calibrator import Calibrator
+from refbank.station.calibration.held_out_parts import HeldOutParts
+from refbank.station.calibration.part_model import summarize_part
+from refbank.station.calibration.shift_window import ShiftWindow
 from refbank.station.results import Verdict
 from refbank.station.state_files import read_state_file, write_state_file
 

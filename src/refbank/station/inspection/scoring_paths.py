@@ -16,7 +16,7 @@ from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.scorer import BankScorer
-from refbank.station.inspection.floor import VersionFloor
+from refbank.station.floor import VersionFloor
 from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.status import (
     PathChoice,

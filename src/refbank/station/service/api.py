@@ -19,7 +19,7 @@ from aiohttp import web
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.server.api.requests import check_body_size, read_body
 from refbank.station.audit.records import VerdictRecord
-from refbank.station.inspection.threshold_rule import Calibration
+from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.results import StationState, Verdict
 from refbank.station.service import messages
 from refbank.station.service.bodies import (

@@ -14,8 +14,8 @@ from numpy.typing import ArrayLike
 
 from refbank.errors import UnavailableError
 from refbank.protocol.call_options import Priority
-from refbank.station.inspection.held_out_parts import HeldOutParts, PartsFile, write_parts
-from refbank.station.inspection.threshold_rule import (
+from refbank.station.calibration.held_out_parts import HeldOutParts, PartsFile, write_parts
+from refbank.station.calibration.threshold_rule import (
     Calibration,
     cap_calibration,
     compute_threshold_rank,

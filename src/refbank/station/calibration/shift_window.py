@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.station.inspection.part_model import MAX_PART_DISTANCE
+from refbank.station.calibration.part_model import MAX_PART_DISTANCE
 
 # For the mean offset of the newest parts. Short windows find a large shift early.
 _MAX_DISTANCE_BY_PART_COUNT = {10: 1.6, 20: 1.4, 50: 1.2}

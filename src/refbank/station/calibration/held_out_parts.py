@@ -14,9 +14,9 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import UnavailableError
-from refbank.station.inspection.part_model import fit_part_model, summarize_part
-from refbank.station.inspection.part_shapes import check_grid_width, convert_to_part
-from refbank.station.inspection.threshold_rule import (
+from refbank.station.calibration.part_model import fit_part_model, summarize_part
+from refbank.station.calibration.part_shapes import check_grid_width, convert_to_part
+from refbank.station.calibration.threshold_rule import (
     Calibration,
     compute_threshold_rank,
     find_high_scores,

@@ -1,0 +1,1 @@
+"""What the calibration parts define: the threshold, and the model of a whole part."""

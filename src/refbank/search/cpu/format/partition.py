@@ -101,24 +101,15 @@ class Partition:
         for index, model in enumerate(models):
             centers[index, :dimension] = model.center
             rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
-            basis_start, stage_count, error = -1, 1, float(RELATIVE_MARGIN)
+            basis_start, error = -1, float(RELATIVE_MARGIN)
             if model.basis is not None:
                 words, basis_error = _quantize_basis(model.basis, width)
                 basis_start, rank = start, len(words) // width
-                stage_count = count_stages(rank)
                 error += basis_error + np.sqrt(dimension) / (2 * WORD_SCALE) * (1 + basis_error)
                 bases[start : start + len(words)] = words
                 start += len(words)
-            cells[index] = (
-                basis_start,
-                LEAF_VECTOR_BYTES * (1 + stage_count) + LEAF_ROWS * rank,
-                stage_count,
-                rank,
-                rank < dimension,
-                error,
-                model.typical_radius,
-                model.typical_residual,
-            )
+            layout = compute_cell_layout(basis_start, rank, dimension)
+            cells[index] = (*layout, error, model.typical_radius, model.typical_residual)
         return cls(cells, centers, bases, CenterCodes.encode(centers[:, :dimension]))
 
     @property
@@ -201,6 +192,13 @@ class Partition:
             pending = np.flatnonzero(~fits)
             labels[pending] = 0
         return labels, fits
+
+
+def compute_cell_layout(basis_start: int, rank: int, dimension: int) -> tuple[int, ...]:
+    """Return the integer fields of `layout.CELL`."""
+    stage_count = count_stages(rank) if basis_start >= 0 else 1
+    leaf_bytes = LEAF_VECTOR_BYTES * (1 + stage_count) + LEAF_ROWS * rank
+    return basis_start, leaf_bytes, stage_count, rank, rank < dimension
 
 
 def count_stages(rank: int) -> int:

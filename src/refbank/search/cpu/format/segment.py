@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -172,6 +172,14 @@ class Segment:
         }
 
 
+class LeafPlan(NamedTuple):
+    """How rows that are in storage order divide into leaves and groups."""
+
+    row_starts: Indices  # of each leaf
+    cells: Indices  # of each leaf
+    first_leaves: Indices  # of each group
+
+
 def _split_runs(run_starts: Indices, size: int) -> Indices:
     """Return the first rows of the pieces of at most `size` rows into which the runs divide."""
     counts = count_blocks(np.diff(run_starts), size)
@@ -189,13 +197,49 @@ def encode_segment(
     thread_count: int,
 ) -> Segment:
     """Copy and encode at least one row. `labels` are cells, and no group mixes `clusters`."""
-    cells = partition.cells
     order, run_starts, radii = order_rows(partition, vectors, labels, clusters, thread_count)
     leaf_rows, group_rows = _split_runs(run_starts, LEAF_ROWS), _split_runs(run_starts, GROUP_ROWS)
-    leaf_cells, group_cells = labels[order[leaf_rows]], labels[order[group_rows]]
-    row_counts, leaf_counts, group_counts = (
-        np.bincount(values, minlength=len(cells)) for values in (labels, leaf_cells, group_cells)
+    plan = LeafPlan(leaf_rows, labels[order[leaf_rows]], np.searchsorted(leaf_rows, group_rows))
+    ordered = allocate_aligned(vectors.size, np.float32).reshape(vectors.shape)
+
+    def copy_rows(rows: slice) -> Vectors:
+        # mode="raise" would write to a temporary copy first.
+        return np.take(vectors, order[rows], axis=0, out=ordered[rows], mode="clip")
+
+    segment = replace(
+        encode_ordered_rows(partition, plan, row_ids[order], copy_rows, thread_count),
+        vectors=ordered,
+        radii=radii,
+        norm_range=np.array(NormRange.measure(compute_norms(vectors))),
     )
+    if not (separators := partition.separators):
+        return segment
+    supports = np.full(separators.scales.shape, -np.inf, np.float32)
+    row_counts = np.bincount(labels)
+
+    def measure_cell(cell: int) -> None:
+        rows = segment.vectors[segment.chunks["row_start"][cell] :][: row_counts[cell]]
+        supports[:, cell] = separators.measure_supports(cell, rows)
+
+    with limit_blas_threads():
+        map_in_threads(measure_cell, np.flatnonzero(row_counts).tolist(), thread_count)
+    return replace(segment, supports=supports)
+
+
+def encode_ordered_rows(
+    partition: Partition,
+    plan: LeafPlan,
+    ordered_ids: VectorIds,
+    read_ordered_rows: Callable[[slice], Vectors],
+    thread_count: int,
+) -> Segment:
+    """Encode one block of rows at a time. The result lacks `vectors`, `radii` and `norm_range`."""
+    cells, (leaf_rows, leaf_cells, first_leaves) = partition.cells, plan
+    leaf_sizes = np.diff(leaf_rows, append=len(ordered_ids))
+    row_counts = np.bincount(leaf_cells, leaf_sizes, len(cells)).astype(np.int64)
+    leaf_counts = np.bincount(leaf_cells, minlength=len(cells))
+    group_cells = leaf_cells[first_leaves]
+    group_counts = np.bincount(group_cells, minlength=len(cells))
     has_residuals = cells["has_residuals"] != 0
     sizes = {
         "row_start": row_counts,
@@ -211,10 +255,7 @@ def encode_segment(
         chunks[name] = np.cumsum(counts) - counts
     leaves = LEAF.allocate(len(leaf_rows))
     leaves["cell"], leaves["row_start"] = leaf_cells, leaf_rows
-    leaf_sizes = np.diff(leaf_rows, append=len(labels))
-    first_leaves = np.searchsorted(leaf_rows, group_rows)
     residual_count = sizes["residual_start"].sum()
-    ordered_ids = row_ids[order]
     segment = Segment(
         chunks=chunks,
         leaves=leaves,
@@ -224,23 +265,23 @@ def encode_segment(
         codes=allocate_aligned(sizes["code_start"].sum(), np.uint8),
         residuals=RESIDUAL.allocate(residual_count),
         nibbles=allocate_aligned(residual_count * partition.width // 2, np.uint8),
-        vectors=allocate_aligned(vectors.size, np.float32).reshape(vectors.shape),
+        vectors=np.empty((0, partition.dimension), np.float32),
         row_ids=ordered_ids,
-        radii=radii,
+        radii=np.empty(0, np.float32),
         id_order=np.argsort(ordered_ids).astype(np.int32),
-        norm_range=np.array(NormRange.measure(compute_norms(vectors))),
+        norm_range=np.empty(0),
     )
     leaf_boxes = np.empty((len(leaves), 2, BOX_AXES), np.float32)
     leaf_boxes[:, 0], leaf_boxes[:, 1] = np.inf, -np.inf
 
-    def process_range(start: int, end: int) -> None:
+    def encode_block(start: int, end: int) -> None:
         rows = slice(leaf_rows[start], leaf_rows[end - 1] + leaf_sizes[end - 1])
-        # mode="raise" would write to a temporary copy first.
-        np.take(vectors, order[rows], axis=0, out=segment.vectors[rows], mode="clip")
+        fields = segment.get_fields() | {"vectors": read_ordered_rows(rows)}
         create_struct(
             ENCODE_TASK,
             partition=partition.struct,
-            segment=create_struct(SEGMENT, **segment.get_fields()),
+            segment=create_struct(SEGMENT, **fields),
+            first_row=rows.start,
             leaf_start=start,
             leaf_end=end,
             leaf_sizes=leaf_sizes,
@@ -250,19 +291,14 @@ def encode_segment(
             ),
         ).run_kernel(encode_leaves)
 
+    def process_range(start: int, end: int) -> None:
+        leaf_count = count_blocks(count_read_rows(partition.dimension), LEAF_ROWS)
+        for first in range(start, end, leaf_count):
+            encode_block(first, min(first + leaf_count, end))
+
     run_in_ranges(process_range, len(leaves), MIN_THREAD_ROWS // LEAF_ROWS, thread_count)
     _arrange_boxes(segment, leaf_boxes, first_leaves)
-    if not (separators := partition.separators):
-        return segment
-    supports = np.full(separators.scales.shape, -np.inf, np.float32)
-
-    def measure_cell(cell: int) -> None:
-        rows = segment.vectors[chunks["row_start"][cell] :][: row_counts[cell]]
-        supports[:, cell] = separators.measure_supports(cell, rows)
-
-    with limit_blas_threads():
-        map_in_threads(measure_cell, np.flatnonzero(row_counts).tolist(), thread_count)
-    return replace(segment, supports=supports)
+    return segment
 
 
 def _arrange_boxes(

@@ -71,6 +71,7 @@ ENCODE_TASK = StructType(
     "EncodeTask",
     partition=PARTITION,
     segment=SEGMENT,
+    first_row=int64,  # the position of `segment.vectors[0]`
     leaf_start=int64,
     leaf_end=int64,
     leaf_sizes=CPointer(int64),
@@ -115,7 +116,7 @@ def _project_leaf(task: StructPointer, leaf_index: int) -> None:
     """Fill the leaf's box and scales, `task.rows` and `task.coordinates`."""
     partition, projection, leaf = task.partition, task.projection, task.segment.leaves[leaf_index]
     width, cell, cell_index = partition.width, partition.cells[leaf.cell], int64(leaf.cell)
-    vectors = task.segment.vectors + leaf.row_start * partition.dimension
+    vectors = task.segment.vectors + (leaf.row_start - task.first_row) * partition.dimension
     low = task.leaf_boxes + leaf_index * 2 * BOX_AXES
     high, scales = low + BOX_AXES, get_leaf_scales(leaf)
     for first in range(0, task.leaf_sizes[leaf_index], TILE_ROWS):
@@ -178,7 +179,7 @@ def _encode_residual(task: StructPointer, leaf: StructPointer, lane: int, positi
     dimension, width, cell = partition.dimension, partition.width, partition.cells[leaf.cell]
     decoded = task.coordinates + lane * width
     balance_coordinates(decoded)
-    source = task.segment.vectors + (leaf.row_start + lane) * dimension
+    source = task.segment.vectors + (leaf.row_start - task.first_row + lane) * dimension
     center = partition.centers + leaf.cell * width
     norm = compute_norm_bound(subtract_center(source, center, dimension, width, offsets))
     decoded_square = ZERO

@@ -17,6 +17,7 @@ from refbank.protocol.manifests import ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.replication import Source
 from refbank.replication import reconstruction
+from refbank.search.cpu.format.derived_arrays import derive_arrays
 from refbank.server.distribution.sender import parse_range
 from refbank.storage.blobs import BlobStore
 
@@ -132,7 +133,9 @@ async def test_a_brief_failure_of_the_plant_node_sends_nothing_over_the_link(blo
     assert (blobs.read(DIGEST), center.sent_bytes) == (CONTENT, 0)
 
 
-@pytest.mark.parametrize("fault", [None, "station", "other encoding", "corrupt local row"])
+@pytest.mark.parametrize(
+    "fault", [None, "station", "nearby", "other training", "other encoding", "corrupt local row"]
+)
 async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, fault):
     async def report_old_bases(self):
         return True
@@ -145,25 +148,33 @@ async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, faul
         center_blobs, build_base(rows.__getitem__, ids[100:], ids[::5], 2), ids[::5]
     ).base
     monkeypatch.setattr(reconstruction.Reconstructor, "_fetch_skipped_deltas", report_old_bases)
-    if fault == "other encoding":
+    if fault == "other training":
         monkeypatch.setattr(
             reconstruction, "build_base", lambda read, ids, *rest: build_base(read, ids[1:], *rest)
+        )
+    elif fault == "other encoding":
+        monkeypatch.setattr(
+            reconstruction,
+            "derive_arrays",
+            lambda *arguments: {n: array + 1 for n, array in derive_arrays(*arguments).items()},
         )
     elif fault == "corrupt local row":
         content = bytearray(blobs.read(delta))
         content[5000] ^= 1
         blobs.get_path(delta).write_bytes(content)
     center = MockNode(bytes(center_blobs.read(digest)))
-    async with open_source(blobs, center=center) as source:
-        if fault != "station":  # A plant's node has threads for a rebuild.
+    async with open_source(blobs, **{"plant" if fault == "nearby" else "center": center}) as source:
+        if fault in (None, "other training"):  # A plant's node has threads for a rebuild.
             source._reconstructor._thread_count = 1
         await source.fetch_blobs([digest])
     assert blobs.verify(digest)
-    index_bytes = len(center.content) - rows[100:].nbytes
-    expected_bytes = {None: 0, "station": index_bytes, "other encoding": index_bytes}.get(
-        fault, index_bytes + len(center.content)
-    )
-    assert expected_bytes < center.sent_bytes < expected_bytes + 50_000
+    code_bytes = len(center.content) - rows[100:].nbytes
+    expected_bytes = {
+        "nearby": code_bytes,
+        "other encoding": code_bytes,
+        "corrupt local row": len(center.content),
+    }.get(fault, 0)
+    assert expected_bytes < center.sent_bytes < expected_bytes + 0.1 * code_bytes
 
 
 async def test_a_delta_reuses_a_run_of_local_rows_beside_scattered_ones(blobs, tmp_path):

@@ -1,8 +1,8 @@
 """Makes a segment from rows that are already here, so that only new rows cross a plant's link.
 
 A compaction's bases and a combined delta hold no new row. In order of preference, a segment is
-rebuilt from its row IDs by a plant's node, assembled from local rows and its downloaded codes, or
-downloaded whole. The result always has the segment's digest.
+rebuilt from its row IDs by a plant's node; assembled from local rows, with codes that are computed
+from those or else downloaded; or downloaded whole. The result always has the segment's digest.
 See journal/distribution-compaction.md.
 """
 
@@ -16,7 +16,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing, closing
 from dataclasses import dataclass
-from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +28,7 @@ from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.replication.downloads import Download, RemoteBlob, WrongBytesError
 from refbank.replication.threads import run_at_low_priority
+from refbank.search.cpu.format.derived_arrays import DERIVED_NAMES, MODEL_NAMES, derive_arrays
 from refbank.storage.blobs import BlobStore
 from refbank.system.memory import read_available_memory_bytes, release_free_memory
 from refbank.vectors import VectorIds
@@ -37,6 +38,8 @@ _ANCESTOR_COUNT = 2  # those whose deltas the storage nodes still keep
 _MAX_RUN_COUNT = 256  # of local rows; each costs a round trip for the bytes that follow it
 _REBUILD_MEMORY_RATIO = 4  # free memory over the segment's size; a rebuild peaks at about half
 _MISMATCH_SECONDS = 3600.0  # after a rebuild with another digest, none is tried for this long
+_DERIVATION_MEMORY_RATIO = 2  # free memory over the size of a base's codes
+_SAMPLE_BYTES = 2**12  # of each computed array are compared with the remote one
 _CHUNK_BYTES = 2**22
 
 logger = logging.getLogger(__name__)
@@ -50,14 +53,28 @@ class _Segment:
     size: int
     ids: ArrayExtent
     vectors: ArrayExtent
-    sample_ids: ArrayExtent | None
+    extents: dict[str, ArrayExtent]  # of all arrays
+
+
+class _LocalRange(NamedTuple):
+    """Bytes of a segment that need no download. All offsets count from the segment's start."""
+
+    start: int
+    stop: int
+    read_bytes: Callable[[int, int], bytes]
+
+
+async def _read_range(remote: RemoteBlob, start: int, stop: int) -> bytes:
+    content = await remote.read_bytes(start, stop) if start < stop else b""
+    if len(content) != stop - start:
+        raise WrongBytesError(f"{remote.url} sent {len(content)} bytes; expected {stop - start}")
+    return content
 
 
 async def _read_ids(remote: RemoteBlob, extent: ArrayExtent) -> VectorIds:
-    content = await remote.read_bytes(extent.start, extent.stop)
-    if len(content) != extent.stop - extent.start or len(content) % 8:
-        raise WrongBytesError(f"{remote.url} sent {len(content)} bytes of an array of IDs")
-    return np.frombuffer(content, "<i8")
+    if extent.dtype != "<i8":
+        raise WrongBytesError(f"{remote.url} sent IDs of dtype={extent.dtype}")
+    return np.frombuffer(await _read_range(remote, extent.start, extent.stop), "<i8")
 
 
 def _select_local_runs(is_local: NDArray[np.bool_], row_bytes: int) -> NDArray[np.intp]:
@@ -68,27 +85,65 @@ def _select_local_runs(is_local: NDArray[np.bool_], row_bytes: int) -> NDArray[n
     return runs[longest[row_bytes * lengths[longest] >= _MIN_SEGMENT_BYTES]]
 
 
-async def _assemble_chunks(
-    remote: RemoteBlob, segment: _Segment, ids: VectorIds, rows: LocalRows, offset: int
-) -> AsyncGenerator[bytes]:
-    """Yield the segment from `offset`, and request only the bytes that `rows` lacks."""
+def _list_row_ranges(
+    segment: _Segment, ids: VectorIds, is_local: NDArray[np.bool_], rows: LocalRows
+) -> list[_LocalRange]:
     first_byte, row_bytes = segment.vectors.start, 4 * segment.vectors.shape[1]
-    edges = _select_local_runs(rows.contains_rows(ids), row_bytes).ravel()
-    bounds = [0, *(first_byte + row_bytes * edges).tolist(), segment.size]
-    for index, (start, stop) in enumerate(pairwise(bounds)):  # remote and local runs alternate
-        start = max(start, offset)
-        if index % 2 == 0 and start < stop:
-            async with aclosing(remote.read_chunks(start, stop)) as chunks:
+
+    def read_bytes(start: int, stop: int) -> bytes:
+        row, skipped_bytes = divmod(start - first_byte, row_bytes)
+        vectors = rows.read_vectors(ids[row : -((first_byte - stop) // row_bytes)])
+        return vectors.reshape(-1).view(np.uint8)[skipped_bytes:][: stop - start].tobytes()
+
+    runs = first_byte + row_bytes * _select_local_runs(is_local, row_bytes)
+    return [_LocalRange(start, stop, read_bytes) for start, stop in runs.tolist()]
+
+
+def _wrap_array(extent: ArrayExtent, array: NDArray[np.uint8]) -> _LocalRange:
+    first = extent.start
+    return _LocalRange(first, extent.stop, lambda a, b: array[a - first : b - first].tobytes())
+
+
+async def _derive_code_ranges(
+    remote: RemoteBlob, segment: _Segment, ids: VectorIds, rows: LocalRows
+) -> list[_LocalRange]:
+    """Encode `rows` in the base's cells. Return nothing if its writer encodes them otherwise."""
+    extents = segment.extents
+    code_bytes = segment.size - (segment.vectors.stop - segment.vectors.start)
+    if not extents.keys() >= {*MODEL_NAMES, *DERIVED_NAMES} or (
+        _DERIVATION_MEMORY_RATIO * code_bytes > read_available_memory_bytes()
+    ):
+        return []
+    model = {n: await _read_range(remote, extents[n].start, extents[n].stop) for n in MODEL_NAMES}
+    sizes = {name: extents[name].stop - extents[name].start for name in DERIVED_NAMES}
+    arguments = model, sizes, ids, segment.vectors.shape[1], rows.read_vectors
+    arrays = {name: np.frombuffer(content, np.uint8) for name, content in model.items()}
+    try:
+        derived = await run_at_low_priority(functools.partial(derive_arrays, *arguments))
+        for name, array in derived.items():
+            start, sample = extents[name].start, array[:_SAMPLE_BYTES].tobytes()
+            if await _read_range(remote, start, start + len(sample)) != sample:
+                raise InvalidInputError(f"its array {name!r} differs from the computed one")
+        arrays |= derived
+    except InvalidInputError as error:
+        logger.warning("downloading the codes of %s: %s", remote.path, error)
+    return [_wrap_array(extents[name], array) for name, array in arrays.items()]
+
+
+async def _assemble_chunks(
+    remote: RemoteBlob, size: int, ranges: Iterable[_LocalRange], offset: int
+) -> AsyncGenerator[bytes]:
+    """Yield the segment from `offset`, and request only the bytes outside `ranges`."""
+    for start, stop, read_bytes in [*sorted(ranges, key=lambda r: r[:2]), (size, size, None)]:
+        if offset < start:
+            async with aclosing(remote.read_chunks(offset, start)) as chunks:
                 async for chunk in chunks:
                     yield chunk
-            continue
-        while start < stop:
-            row, skipped_bytes = divmod(start - first_byte, row_bytes)
-            row_count = min(_CHUNK_BYTES // row_bytes + 1, (stop - first_byte) // row_bytes - row)
-            read = functools.partial(rows.read_vectors, ids[row : row + row_count])
-            vectors = await run_at_low_priority(read)
-            yield (chunk := vectors.tobytes()[skipped_bytes:])
-            start += len(chunk)
+        for first in range(max(start, offset), stop, _CHUNK_BYTES):
+            assert read_bytes is not None
+            read = functools.partial(read_bytes, first, min(first + _CHUNK_BYTES, stop))
+            yield await run_at_low_priority(read)
+        offset = max(offset, stop)
 
 
 class Reconstructor:
@@ -120,12 +175,16 @@ class Reconstructor:
                 return await download.fetch_blob(remote)
         ids = await _read_ids(remote, segment.ids)
         rows = await asyncio.to_thread(LocalRows, self._blobs, kinds, segment.vectors.shape[1])
-        is_local = rows.contains_rows(ids)
+        is_local = await run_at_low_priority(lambda: rows.contains_rows(ids))
         if is_local.all() and await self._rebuild_base(download, remote, segment, ids, rows):
             return None
         if not is_local.any():
             return await download.fetch_blob(remote)
-        assemble = functools.partial(_assemble_chunks, remote, segment, ids, rows)
+        ranges = _list_row_ranges(segment, ids, is_local, rows)
+        ranges.append(_wrap_array(segment.ids, ids.view(np.uint8)))
+        if is_local.all() and not is_nearby:
+            ranges += await _derive_code_ranges(remote, segment, ids, rows)
+        assemble = functools.partial(_assemble_chunks, remote, segment.size, ranges)
         return await download.fetch_blob(remote, assemble)
 
     async def _fetch_skipped_deltas(self) -> bool:
@@ -162,11 +221,11 @@ class Reconstructor:
         thread_count = self._thread_count
         if (
             not thread_count
-            or segment.sample_ids is None
+            or SAMPLE_IDS_NAME not in segment.extents
             or time.monotonic() < self._rebuilds_after
         ):
             return False
-        sample_ids = await _read_ids(remote, segment.sample_ids)
+        sample_ids = await _read_ids(remote, segment.extents[SAMPLE_IDS_NAME])
         if not rows.contains_rows(sample_ids).all():
             return False
 
@@ -205,6 +264,6 @@ def _parse_segment(prefix: bytes, size: int | None) -> _Segment | None:
     with contextlib.suppress(InvalidInputError):
         kind, extents, expected_size = decode_segment_header(prefix)
         if (arrays := find_row_arrays(kind, extents)) and expected_size == size:
-            segment = _Segment(kind, expected_size, *arrays, extents.get(SAMPLE_IDS_NAME))
+            segment = _Segment(kind, expected_size, *arrays, extents)
             return segment if segment.size >= _MIN_SEGMENT_BYTES else None
     return None

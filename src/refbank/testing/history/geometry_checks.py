@@ -14,6 +14,7 @@ from refbank.simulation import brute_force as reference
 from refbank.testing.history.events import Coverage, Score, unpack_array
 from refbank.testing.history.model import RELATIVE_TOLERANCE, Bank, Violation
 from refbank.testing.history.neighbors import Neighbors
+from refbank.testing.history.tiled_scan import compute_nearest_distances
 from refbank.vectors import VectorIds
 
 STATED_FACTOR = 2.05
@@ -39,7 +40,7 @@ def check_scores(scores: Sequence[Score], bank: Bank) -> Iterator[Violation]:
     patches = [unpack_array(score.patches) for score in scores]
     patch_counts = [*map(len, patches)]
     excluded_ids = np.concatenate([*map(_get_excluded_ids, scores, patch_counts)])
-    distances = reference.compute_nearest_distances(
+    distances = compute_nearest_distances(
         np.concatenate(patches), bank.rows, excluded_indices=bank.find_row_indices(excluded_ids)
     )
     blocks = np.split(distances, np.cumsum(patch_counts)[:-1])

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.simulation.brute_force import compute_nearest_distances
 from refbank.testing.history.model import RELATIVE_TOLERANCE, Bank
+from refbank.testing.history.tiled_scan import compute_nearest_distances
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,6 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from refbank.simulation.brute_force import compute_nearest_distances
 from refbank.testing.history import geometry_checks, version_checks
 from refbank.testing.history.events import (
     HeldOutParts,
@@ -26,6 +25,7 @@ from refbank.testing.history.model import (
     Timeline,
     Violation,
 )
+from refbank.testing.history.tiled_scan import compute_nearest_distances
 
 # A confirmation's age omits the time that it spent in transit, and in queues on a loaded machine.
 _CONFIRMATION_TRANSIT_SECONDS = 5.0

@@ -79,6 +79,12 @@ class TestLargerBanks:
         assert_promises_hold(tmp_path, options, fault_names)
 
 
+class TestNodesWithRowsOnDisk:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["damage_storage_node_rows", "damage_scoring_node_rows"]
+        assert_promises_hold(tmp_path, RunOptions(seed=24, node_count=3), fault_names)
+
+
 class TestStationsOnSqlite:
     def test_promises_hold(self, tmp_path):
         fault_names = [

@@ -12,6 +12,7 @@ from refbank.testing.faults import (
     membership_faults,
     metadata_faults,
     network_faults,
+    node_row_faults,
     operator_faults,
     pack_faults,
     process_faults,
@@ -66,6 +67,10 @@ _PORTABLE_FAULTS: list[Fault] = [
 _OPERATOR_FAULTS: list[Fault] = [
     operator_faults.resize_while_merger_dies,
     operator_faults.reuse_deleted_name,
+]
+_NODE_ROW_FAULTS: list[Fault] = [
+    node_row_faults.damage_storage_node_rows,
+    node_row_faults.damage_scoring_node_rows,
 ]
 _ETCD_FAULTS: list[Fault] = [
     process_faults.kill_etcd_leader,
@@ -140,6 +145,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         ([review_faults.break_camera], True),
         ([snapshot_faults.restore_snapshots_of_all_nodes, pack_faults.damage_packs], is_current),
         (_OPERATOR_FAULTS, is_current),
+        (_NODE_ROW_FAULTS, is_current),
         (_ETCD_FAULTS, has_etcd),
         (_SQLITE_FAULTS, not has_etcd and is_current),
         (_NETWORK_FAULTS, options.is_sandboxed),

@@ -88,9 +88,9 @@ def find_etcd_leader(testbed: FaultTestbed) -> int:
     return leaders[0]
 
 
-def find_replicas(testbed: FaultTestbed) -> list[int]:
-    """Return up to a minority of the nodes that hold the first shard of some part type."""
-    name = testbed.rng.choice(PART_TYPES).name
+def find_replicas(testbed: FaultTestbed, name: str | None = None) -> list[int]:
+    """Return up to a minority of the nodes that hold shard 0 of `name`, or of any part type."""
+    name = name or testbed.rng.choice(PART_TYPES).name
     with audit.require_success("recovery", "reading the status"):
         nodes = testbed.client.get_status().nodes
     holder_ids = {node.member.node_id for node in nodes if 0 in node.loaded_shards.get(name, ())}

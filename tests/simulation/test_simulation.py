@@ -11,6 +11,7 @@ from refbank.simulation.exactness import Answer, check_answers
 from refbank.simulation.recordings import Outcome
 from refbank.simulation.scenario import Scenario
 from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.tokens import issue_tokens
 from refbank.simulation.uploading import fill_part_types
 from refbank.testing import LocalCluster
 
@@ -51,8 +52,12 @@ def test_the_command_fills_scores_checks_and_reports(cluster, tmp_path):
     (tmp_path / "scenario.toml").write_text(SCENARIO)
     report = run_simulate(
         *("--config", cluster.client_config_path, "--scenario", tmp_path / "scenario.toml"),
-        *("--output-directory", tmp_path / "run"),
+        *("--output-directory", tmp_path / "run", "--token-file", tmp_path / "tokens.json"),
     )
+    config = read_config_file(cluster.client_config_path, ClientConfig)
+    assert len(set(issue_tokens(config, range(5), tmp_path / "tokens.json").values())) == 5
+    credentials = cluster.create_client().list_credentials()
+    assert sum(credential.role == "station" for credential in credentials) == 5
     assert report["part_count"] > 12 and report["refused_count"] == 0
     assert (report["upload_count"], report["failed_upload_count"]) == (4, 0)
     assert report["checked_patch_count"] > 50 and report["violation_count"] == 0

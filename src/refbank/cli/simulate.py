@@ -22,7 +22,9 @@ from refbank.simulation.recordings import (
 )
 from refbank.simulation.report import create_report, summarize_report
 from refbank.simulation.scenario import Scenario, override_scenario
+from refbank.simulation.schedule import get_station_slice
 from refbank.simulation.simulation import simulate_fleet
+from refbank.simulation.tokens import issue_tokens
 from refbank.simulation.uploading import fill_part_types
 
 
@@ -80,6 +82,10 @@ def run_simulate_command(
         float | None, typer.Option(help="Unix time at which every machine starts measuring.")
     ] = None,
     site: Annotated[str | None, typer.Option(help="Plant of this machine's stations.")] = None,
+    token_file: Annotated[
+        Path | None,
+        typer.Option(help="Give each station its own credential, and keep the tokens here."),
+    ] = None,
     fill_only: Annotated[
         bool, typer.Option("--fill-only", help="Only create and fill the part types.")
     ] = False,
@@ -110,6 +116,8 @@ def run_simulate_command(
     open_client(config_path).close()  # reports a missing or invalid configuration
     config = read_config_file(config_path, ClientConfig)
     config = msgspec.structs.replace(config, site=site or config.site)
+    stations = get_station_slice(scenario, machine_index, machine_count)
+    tokens = issue_tokens(config, stations, token_file) if token_file else None
     with create_progress() as progress:
         task = progress.add_task("Filling the part types", total=1.0)
         fill_part_types(
@@ -130,6 +138,7 @@ def run_simulate_command(
             machine_index=machine_index,
             machine_count=machine_count,
             start_at=start_at,
+            station_tokens=tokens,
             report_seconds=lambda seconds: progress.update(task, completed=max(seconds, 0)),
         )
     write_recording(output_directory / f"machine-{machine_index}.recording", recording)

@@ -5,8 +5,9 @@ from __future__ import annotations
 import asyncio
 import multiprocessing
 import time
+from collections.abc import Mapping
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 from threadpoolctl import threadpool_limits
@@ -36,6 +37,7 @@ class Run:
     config: ClientConfig
     start_at: float  # Unix time of the start of the measurement
     machine_count: int
+    station_tokens: Mapping[str, str] = field(default_factory=dict, repr=False)  # by station ID
 
     def get_seconds(self) -> float:
         """Return the time since the start of the measurement."""

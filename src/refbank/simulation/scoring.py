@@ -7,6 +7,7 @@ import functools
 import gc
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 import uvloop
 
@@ -92,7 +93,9 @@ class _ScoringLoad:
 
     async def _start_station(self, station: _StationState) -> None:
         """Open a new client as `Station` does. Only the version floor survives a restart."""
-        client = create_async_client(self._run.config)
+        config = self._run.config
+        token = self._run.station_tokens.get(format_station_id(station.index), config.token)
+        client = create_async_client(msgspec.structs.replace(config, token=token))
         name = self._scenario.format_part_type(station.part_type_index)
         if (result := station.latest_result) is not None:
             await client.raise_floor(name, result.version, result.digest)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from typing import Any
 
@@ -80,6 +80,7 @@ def simulate_fleet(
     machine_index: int = 0,
     machine_count: int = 1,
     start_at: float | None = None,
+    station_tokens: Mapping[str, str] | None = None,
     report_seconds: Callable[[float], object] = lambda _: None,
 ) -> Recording:
     """Drive filled part types with this machine's stations, and check the sampled answers.
@@ -87,6 +88,7 @@ def simulate_fleet(
     Args:
         process_count: scoring processes; uploads run in one more.
         start_at: Unix time at which the warm-up ends; by default, as soon as possible.
+        station_tokens: by station ID; other stations score with the token of `config`.
         report_seconds: called often with the time since the start of the measurement.
     """
     stations = get_station_slice(scenario, machine_index, machine_count)
@@ -106,7 +108,7 @@ def simulate_fleet(
             raise InvalidInputError(
                 f"start_at={start_at:.0f} has passed; the parts were ready at {time.time():.0f}"
             )
-        run = Run(scenario, config, start_at, machine_count)
+        run = Run(scenario, config, start_at, machine_count, station_tokens or {})
         scorings = [pools[i].submit(run_scoring, run, indices) for i, indices in enumerate(slices)]
         uploads = pools[-2].submit(run_uploads, run, stations)
         usage = pools[-1].submit(_run_usage_sampling, run, machine_index == 0)

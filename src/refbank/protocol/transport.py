@@ -206,7 +206,7 @@ class Transport:
         """
         self._is_node, self.no_quorum_reported_at = is_node, -math.inf
         self._guard, self._public_key = guard, public_key
-        self._token = token
+        self._token, self.ca_certificate = token, ca_certificate
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
@@ -215,7 +215,9 @@ class Transport:
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
-    def _create_headers(self, url: str, extra_headers: Mapping[str, str] | None) -> dict[str, str]:
+    def create_headers(
+        self, url: str, extra_headers: Mapping[str, str] | None = None
+    ) -> dict[str, str]:
         headers, token = dict(extra_headers or {}), self._token
         # A forwarded request has its caller's credential, and nothing of the forwarding node's.
         if "Authorization" not in headers:
@@ -299,7 +301,7 @@ class Transport:
                     url + path,
                     params={k: v for k, v in (query or {}).items() if v is not None},
                     data=body if message is None else msgspec.json.encode(message),
-                    headers=self._create_headers(url, headers),
+                    headers=self.create_headers(url, headers),
                     timeout=timeout,
                     allow_redirects=False,
                     trace_request_ctx={"url": url},
@@ -324,7 +326,7 @@ class Transport:
     async def _open_stream(self, url: str, path: str) -> PooledStream:
         response = await self._get_session().get(
             url + path,
-            headers=self._create_headers(
+            headers=self.create_headers(
                 url, {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
             ),
             timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),

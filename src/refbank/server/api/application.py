@@ -150,7 +150,8 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
         except OSError as error:
             node.disk.record_error(error)
             logger.warning("%s %s failed: %s", endpoint.method, endpoint.path, error)
-            response = create_error_response(UnavailableError(f"I/O error: {error.strerror}"))
+            reason = error.strerror or type(error).__name__
+            response = create_error_response(UnavailableError(f"I/O error: {reason}"))
         except Exception:
             logger.exception("%s %s failed", endpoint.method, endpoint.path)
             response = create_error_response(RefbankError("internal error; see the node's log"))

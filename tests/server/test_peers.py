@@ -21,7 +21,14 @@ def create_state(member, boot_id="first"):
         field.name: True if field.type is bool else 1 for field in msgspec.structs.fields(NodeState)
     }
     return NodeState(
-        **fields | {"node_id": member.node_id, "boot_id": boot_id, "loaded": {}, "shard_limits": {}}
+        **fields
+        | {
+            "node_id": member.node_id,
+            "boot_id": boot_id,
+            "loaded": {},
+            "shard_limits": {},
+            "loading": {},
+        }
     )
 
 
@@ -135,3 +142,22 @@ def test_isolated_plant_sees_its_own_nodes_and_rejoins(network):
     network.isolated_ids = set()
     network.run_rounds(6)
     assert network.list_live_ids("n199") == network.list_live_ids("n100") == network.nodes.keys()
+
+
+@pytest.mark.parametrize("node_id", ["n0", "n100"])
+def test_view_is_not_current_after_a_pause_until_the_others_are_live(network, node_id):
+    peers, network.stopped_ids = network.nodes[node_id], {node_id}
+    network.run_rounds(20)
+    network.stopped_ids = set()
+    for _ in range(6):
+        assert not peers.has_current_view or network.list_live_ids(node_id) == network.nodes.keys()
+        network.run_rounds(1)
+    assert peers.has_current_view
+
+
+def test_isolated_node_accepts_its_view_only_after_a_delay(network):
+    network.isolated_ids = {"n100"}
+    network.run_rounds(8)
+    assert not network.nodes["n100"].has_current_view
+    network.run_rounds(10)
+    assert network.nodes["n100"].has_current_view

@@ -142,22 +142,33 @@ def create_disk_hosts(count, plan=None):
 @pytest.mark.parametrize("node_count", [3, 4, 6, 8])
 def test_fleet_fits_with_rows_on_disk_and_a_lost_node_moves_only_its_replicas(node_count):
     demands = [create_demand(f"p{index}") for index in range(30)]
-    plan = plan_placement(create_disk_hosts(node_count), demands, node_count)
+    plan = plan_placement(create_disk_hosts(node_count), demands)
     assert {tuple(assignment.values()) for assignment in plan.values()} == {((0, 1, 2, 3),) * 2}
     bank_counts = Counter(member for assignment in plan.values() for member in assignment)
     assert max(bank_counts.values()) <= 1.35 * 60 / node_count
     *hosts, lost = create_disk_hosts(node_count, plan)
-    later_plan = plan_placement(hosts, demands, node_count)
+    later_plan = plan_placement(hosts, demands)
     for name, assignment in later_plan.items():
         assert list(assignment.values()) == [(0, 1, 2, 3)] * 2
         assert plan[name].keys() - {lost.member} <= assignment.keys()
-    assert (
-        plan_placement(create_disk_hosts(node_count - 1, later_plan), demands, node_count)
-        == later_plan
-    )
+    assert plan_placement(create_disk_hosts(node_count - 1, later_plan), demands) == later_plan
 
 
 def test_nodes_plan_without_the_disk_while_one_is_of_the_previous_release():
     demands, hosts = [create_demand(f"p{index}") for index in range(30)], create_disk_hosts(4)
     old_hosts = [replace(host, reads_rows_from_disk=False) for host in hosts]
     assert plan_placement([old_hosts[0], *hosts[1:]], demands) == plan_placement(old_hosts, demands)
+
+
+@pytest.mark.parametrize("node_count", [4, 6, 8])
+def test_join_under_load_wastes_no_load_when_memory_is_tight(node_count):
+    demands = [create_demand(f"p{index}", 4 / (index + 1)) for index in range(30)]
+    plan = {}
+    for _ in range(10):
+        plan = plan_placement(create_disk_hosts(node_count, plan), demands)
+    loads = []
+    for _ in range(10):
+        previous, plan = plan, plan_placement(create_disk_hosts(node_count + 1, plan), demands)
+        loads += list_replicas(plan) - list_replicas(previous)
+    assert plan == previous and set(loads) <= list_replicas(plan)
+    assert len(loads) >= 5 and {member.node_id for _, member in loads} == {f"n{node_count}"}

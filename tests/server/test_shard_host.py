@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from refbank.banks.disk_space import estimate_base_bytes
+from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.protocol.messages import Member, PartType
 from refbank.replication.residency import RANKS
 from refbank.replication.subscriber import LoadedVersion
@@ -67,7 +67,11 @@ class SimulatedCluster:
         if member not in self.ready + self.starting + self.draining:
             return None
         host = self.hosts[member]
-        mappings = {"loaded": host.list_loaded_shards(), "shard_limits": host.shard_limits}
+        mappings = {
+            "loaded": host.list_loaded_shards(),
+            "shard_limits": host.shard_limits,
+            "loading": host.count_loading_shards(),
+        }
         fields = {
             f.name: f.type(1) for f in msgspec.structs.fields(NodeState) if f.name not in mappings
         }
@@ -184,7 +188,7 @@ def test_node_that_keeps_failing_to_load_a_head_is_a_problem(simulated_cluster):
 def test_nodes_hold_only_the_banks_that_fit_on_their_disks(
     simulated_cluster, monkeypatch, bank_count, replica_count
 ):
-    usage = SimpleNamespace(free=bank_count * estimate_base_bytes(1025, 8))
+    usage = SimpleNamespace(free=int((bank_count + 0.5) * estimate_base_bytes(1025, 8)))
     monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     simulated_cluster._memory_bytes = 2**30
     simulated_cluster.ready = MEMBERS[1:]
@@ -205,3 +209,41 @@ def test_shard_limits_count_stored_blobs_and_unfinished_downloads():
 
 def test_held_shards_fit_on_a_full_disk():
     assert compute_shard_limits(DiskUsage(0, {}), {"a": 100}, {"a": 2}) == {"a": 2}
+
+
+def test_node_without_a_current_view_does_not_load_the_banks_of_the_others(simulated_cluster):
+    stop_members(simulated_cluster, [])
+    member = min(MEMBERS, key=lambda m: len(simulated_cluster.list_held_names(m)))
+    expected, peers = (
+        simulated_cluster.list_held_names(member),
+        simulated_cluster.hosts[member]._peers,
+    )
+    simulated_cluster.ready, peers.has_current_view = [member], False
+    simulated_cluster.update_shards()
+    assert simulated_cluster.list_held_names(member) == expected
+    peers.has_current_view = True
+    simulated_cluster.update_shards()
+    assert len(simulated_cluster.list_held_names(member)) > len(expected)
+
+
+def test_restarted_nodes_load_the_banks_on_their_disks(simulated_cluster):
+    expected = {member: NAMES[index % 4 :: 4] for index, member in enumerate(MEMBERS)}
+    for member, host in simulated_cluster.hosts.items():
+        host._open_cached_stores = AsyncMock(return_value=dict.fromkeys(expected[member]))
+        host._measure_disk, host._disk_usage = AsyncMock(), DiskUsage(2**40, {})
+        for name in expected[member]:
+            host.replicas[name].count_stored_shards = AsyncMock(return_value=1)
+        asyncio.run(host.update_shards())
+    stop_members(simulated_cluster, [])
+    assert {member: simulated_cluster.list_held_names(member) for member in MEMBERS} == expected
+
+
+def test_only_the_bank_whose_head_does_not_fit_on_the_disk_moves(simulated_cluster):
+    stop_members(simulated_cluster, [])
+    host = simulated_cluster.hosts[MEMBERS[0]]
+    name, *other_names = simulated_cluster.list_held_names(MEMBERS[0])
+    host.replicas[name].follow_head = AsyncMock(side_effect=InsufficientSpaceError)
+    for _ in range(3):
+        simulated_cluster.update_shards()
+    assert sum(name in simulated_cluster.list_held_names(m) for m in MEMBERS[1:]) == 2
+    assert set(other_names) <= host._assigned.keys() and name not in host._assigned

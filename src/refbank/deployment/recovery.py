@@ -30,6 +30,7 @@ from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
@@ -189,7 +190,7 @@ class _Recovery:
     async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
         directory = self._config.data_directory / PART_TYPES_DIRECTORY_NAME
-        archives = Archives(directory, coordinator, self._transport)
+        archives = Archives(directory, coordinator, Downloader(self._transport))
         heartbeats = asyncio.create_task(
             run_periodically(self._peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS)
         )

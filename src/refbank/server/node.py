@@ -16,6 +16,7 @@ from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
@@ -92,8 +93,9 @@ class Node:
         )
         self.feature_level = FeatureLevel(self.coordinator)
         self.identity = IdentityMonitor(config, self.coordinator)
+        self._downloader = Downloader(self.transport)
         self.archives = Archives(
-            config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self.transport
+            config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self._downloader
         )
         self.rejoin = (
             None
@@ -140,6 +142,7 @@ class Node:
             self.peers, placement, config.data_directory
         )
         self._screens, self.receipt_signer = Screens(), ReceiptSigner(self.keyring.get_signing_key)
+        self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
@@ -198,6 +201,7 @@ class Node:
             core_count=self.scoring.workers.thread_count,
             shard_memory_bytes=self._shard_memory_bytes,
             loaded=self.host.list_loaded_shards(),
+            loading=self.host.count_loading_shards(),
             shard_limits=self.host.shard_limits,
             is_starting=not self._has_kernels,
             is_draining=self.is_draining,
@@ -240,6 +244,7 @@ class Node:
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
+            run_periodically(self._downloader.stop_idle_workers, 60.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
             run_periodically(self.archives.delete_directories, 5.0, changed),
         ]
@@ -276,6 +281,7 @@ class Node:
             await self._workers.stop_idle_workers(0.0)
             await self.backlog.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)
+            await self._downloader.stop_idle_workers(0.0)
             await self.transport.close()
             if self._store is not None:
                 await self._store.close()

@@ -20,6 +20,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.archive.archive import Archive, StoreRequest
+from refbank.server.archive.blob_download import SIZE_HEADER
 from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
@@ -124,7 +125,8 @@ class InternalApi:
             raise NotFoundError(f"blob {digest} is not on this node")
         if has_range:  # A plant's node asks.
             return await self._node.blob_sender.send_blob(request, archive, validate_digest(digest))
-        response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE})
+        size = archive.store.blobs.measure_blob(digest)
+        response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE, SIZE_HEADER: str(size)})
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
         # The receiver rejects a truncated response.

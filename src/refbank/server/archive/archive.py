@@ -16,10 +16,10 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
-from refbank.protocol.transport import Transport
 from refbank.quorum import compute_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
+from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
 from refbank.server.archive.prepared_compaction import PreparedCompaction
 from refbank.server.archive.transfers import BlobFetcher
@@ -60,14 +60,14 @@ class Archive:
         name: str,
         store: PartTypeStore,
         coordinator: Coordinator,
-        transport: Transport,
+        downloader: Downloader,
         part_type_id: str | None = None,
     ) -> None:
         """Every transaction on this part type's keys must go through `coordinator`."""
         self.name, self.store, self.coordinator = name, store, coordinator
         self.part_type_id = part_type_id or name
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
-        self.fetcher = BlobFetcher(name, store.blobs, coordinator, transport)
+        self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
         self.unpacked = UnpackedBlobs(store)

@@ -12,8 +12,8 @@ from pathlib import Path
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError
-from refbank.protocol.transport import Transport
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.archive.scrubbing import scrub_store
 from refbank.server.cluster import keys
@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 
 
 class Archives:
-    def __init__(self, directory: Path, coordinator: Coordinator, transport: Transport) -> None:
-        self._directory, self._coordinator, self._transport = directory, coordinator, transport
+    def __init__(self, directory: Path, coordinator: Coordinator, downloader: Downloader) -> None:
+        self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
 
@@ -56,7 +56,7 @@ class Archives:
         async def create_archive() -> None:
             store = await asyncio.to_thread(create_store)
             coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
-            archive = Archive(name, store, coordinator, self._transport, part_type_id)
+            archive = Archive(name, store, coordinator, self._downloader, part_type_id)
             self._archives[part_type_id] = archive
 
         while (archive := self._archives.get(part_type_id)) is None or archive.name != name:

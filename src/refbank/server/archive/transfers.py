@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import TypeVar, TypeVarTuple
 
 import msgspec
@@ -15,7 +15,6 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.packs import PackSummary
-from refbank.protocol.transport import Transport
 from refbank.replication.downloads import (
     Download,
     RemoteBlob,
@@ -23,6 +22,7 @@ from refbank.replication.downloads import (
     retry_while_pending,
 )
 from refbank.replication.reconstruction import Reconstructor
+from refbank.server.archive.downloader import Downloader
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.server.cluster.peers import rank_members
@@ -35,16 +35,14 @@ Ts = TypeVarTuple("Ts")
 
 _CONCURRENT_TRANSFER_COUNT = 8
 _CONCURRENT_PACK_COUNT = 4
-_TRANSFER_TIMEOUT_SECONDS = 3600.0
-_WRITE_BYTES = 2**20
 _MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 
 class BlobFetcher:
     def __init__(
-        self, part_type: str, blobs: BlobStore, coordinator: Coordinator, transport: Transport
+        self, part_type: str, blobs: BlobStore, coordinator: Coordinator, downloader: Downloader
     ) -> None:
-        self._part_type, self._blobs, self._transport = part_type, blobs, transport
+        self._part_type, self._blobs, self._downloader = part_type, blobs, downloader
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._transfers = SingleFlight()
         self.local_sources: list[BlobStore] = []  # of stopped nodes on this machine; asked first
@@ -171,7 +169,7 @@ class BlobFetcher:
     async def _resume_download(self, member: Member, digest: str, is_relay: bool) -> None:
         path = f"/internal/part-types/{self._part_type}/blobs/{digest}?relay={int(is_relay)}"
         max_bytes = compute_max_blob_bytes(self._catalog.part_types[self._part_type])
-        remote = RemoteBlob(self._transport, member.url, path, max_bytes)
+        remote = RemoteBlob(self._downloader.transport, member.url, path, max_bytes)
         download = self.downloads[digest]
         if is_relay:
             await retry_while_pending(lambda: download.fetch_blob(remote))
@@ -179,20 +177,11 @@ class BlobFetcher:
             await self._reconstructor.fetch_blob(download, remote)
 
     async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
-        async with self._transport.open_response(
+        part_type = self._catalog.part_types.get(self._part_type)
+        await self._downloader.download_blob(
             member.url,
-            "GET",
             f"/internal/part-types/{self._part_type}/blobs/{digest}",
-            query={"relay": int(is_relay)},
-            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
-            idle_timeout_seconds=None if is_relay else 60.0,
-        ) as response:
-            with closing(await asyncio.to_thread(self._blobs.create_writer)) as writer:
-                buffer = bytearray()
-                async for chunk in response.content.iter_any():
-                    buffer += chunk
-                    if len(buffer) >= _WRITE_BYTES:
-                        await asyncio.to_thread(writer.write, memoryview(buffer))
-                        buffer = bytearray()
-                await asyncio.to_thread(writer.write, memoryview(buffer))
-                await asyncio.to_thread(writer.commit, digest)
+            self._blobs.directory,
+            digest,
+            is_cache=part_type is not None and part_type.group != self._peers.member.group,
+        )

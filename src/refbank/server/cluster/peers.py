@@ -11,6 +11,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
@@ -41,6 +42,7 @@ HEARTBEAT_INTERVAL_SECONDS = 0.8
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
 _CALL_GRACE_SECONDS = 2.0
+_ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it is cut off
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +67,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     has_role: bool = True  # False if the process started as a spare
     feature_level: int = 0  # of its release
     shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
+    loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -110,6 +113,8 @@ class Peers:
         self._relayed, self._relayed_at = TableReplica[NodeState](), 0.0
         self._descendants = VersionedTable[NodeState]()
         self._live_states = VersionedTable[NodeState]()
+        self._round_started_at, self._outdated_until = time.monotonic(), 0.0
+        self._voter_reached_at = -math.inf
 
     def _get_direct_state(self, node_id: str) -> NodeState | None:
         state, contacted_at = self._direct.get(node_id, (None, 0.0))
@@ -123,6 +128,14 @@ class Peers:
     @property
     def _reaches_voter(self) -> bool:
         return self.member.voting or any(map(self._get_direct_state, self._uplinks))
+
+    @property
+    def has_current_view(self) -> bool:
+        """False after this node was paused or lost its parents, when all others seem to be down."""
+        now = time.monotonic()
+        if now - self._round_started_at > LIVENESS_TIMEOUT_SECONDS or now < self._outdated_until:
+            return False
+        return self._reaches_voter or now - self._voter_reached_at > _ISOLATION_SECONDS
 
     def get_state(self, member: Member) -> NodeState | None:
         """Return the state of `member`, or None if it is not live."""
@@ -259,6 +272,11 @@ class Peers:
 
     async def send_heartbeats(self) -> None:
         self.member = self._catalog.members.get(self.member.node_id, self.member)
+        if (now := time.monotonic()) - self._round_started_at > LIVENESS_TIMEOUT_SECONDS:
+            self._outdated_until, self._voter_reached_at = now + LIVENESS_TIMEOUT_SECONDS, now
+        elif self._reaches_voter:
+            self._voter_reached_at = now
+        self._round_started_at = now
         self._update_tables()
         if self.has_completed_round:
             self._start_exchanges(with_site=not self._reaches_voter)

@@ -38,11 +38,14 @@ class DiskReservations:
         self._directory = data_directory
         self._reservations: dict[tuple[str, Writer], tuple[int, float]] = {}  # bytes, expiry time
 
+    def count_reserved_bytes(self, now: float) -> int:
+        return sum(size for size, end in self._reservations.values() if now < end)
+
     def reserve_bytes(self, part_type: str, request: SpaceRequest, now: float) -> str:
         """Return the reason for a refusal, or "" if the space is reserved."""
         self._reservations.pop(key := (part_type, request.writer), None)
         if request.byte_count:
-            reserved_bytes = sum(size for size, end in self._reservations.values() if now < end)
+            reserved_bytes = self.count_reserved_bytes(now)
             try:
                 check_spare_space(self._directory, reserved_bytes + request.byte_count)
             except InsufficientSpaceError as error:

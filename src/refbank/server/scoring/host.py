@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
-from refbank.banks.disk_space import estimate_base_bytes
+from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.downloader import CACHE_RESERVE_BYTES
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import LoadedShards, Peers
 from refbank.server.concurrency import start_background_task
@@ -75,6 +76,10 @@ class ShardHost:
         self._assigned: dict[str, tuple[int, ...]] = {}
         self._loading: dict[str, set[int]] = {}  # the shards of each running update
         self._loading_since: dict[str, float] = {}
+        self._staging: list[tuple[str, int]] = []  # part types and shard counts
+        self._stored_counts: dict[str, int] | None = None  # at the start, until the first plan
+        self._declined_at: dict[str, float] = {}  # when a head last did not fit on the disk
+        self.count_reserved_bytes: Callable[[float], int] = lambda now: 0  # for compactions
         self._has_plan = self._lacks_space = False
         self._data_directory, self._disk_measured_at = data_directory, -float("inf")
         self._disk_usage = DiskUsage(0, {})
@@ -123,15 +128,36 @@ class ShardHost:
                     loaded[name] = LoadedShards(version, tuple(sorted(shards)))
         return loaded
 
-    def _list_served_shards(self, name: str) -> set[int]:
+    def count_loading_shards(self) -> dict[str, int]:
+        """The plan leaves these in place like loaded ones, so that no transfer is wasted."""
+        counts = [
+            *(self._stored_counts or {}).items(),
+            *self._staging,
+            *((name, len(shards)) for name, shards in self._loading.items()),
+            *(
+                (name, len(draft.shards))
+                for name, replica in self.replicas.items()
+                for draft in replica.list_versions()
+                if not draft.is_committed
+            ),
+        ]
+        return {name: n for name, n in sorted(counts) if n > len(self._get_current_shards(name))}
+
+    def _get_current_shards(self, name: str) -> Collection[int]:
         replica = self.replicas.get(name)
-        current = replica.current.shards if replica and replica.current else ()
-        return {*self._assigned.get(name, ()), *current}
+        return replica.current.shards if replica and replica.current else ()
+
+    def _list_served_shards(self, name: str) -> set[int]:
+        return {*self._assigned.get(name, ()), *self._get_current_shards(name)}
 
     async def stage_version(self, name: str, request: StageRequest) -> None:
         replica = await self.open_replica(name)
-        served_shards = replica.current.shards if replica.current else ()
-        await replica.load_version(request.digest, {*request.shards, *served_shards})
+        shards = {*request.shards, *self._get_current_shards(name)}
+        self._staging.append(entry := (name, len(shards)))
+        try:
+            await replica.load_version(request.digest, shards)
+        finally:
+            self._staging.remove(entry)
 
     async def delete_cached_blobs(self) -> None:
         """Spare the blobs of unfinished loads, unless the disk is full."""
@@ -143,9 +169,7 @@ class ShardHost:
                 await (await self.open_replica(name)).delete_cached_blobs(relayed.get(name, ()))
 
     def _list_held_shards(self, name: str) -> set[int]:
-        replica = self.replicas.get(name)
-        current = replica.current.shards if replica and replica.current else ()
-        return {*self._loading.get(name, ()), *current}
+        return {*self._loading.get(name, ()), *self._get_current_shards(name)}
 
     def _has_memory_for(self, name: str, shards: set[int]) -> bool:
         """Shards of earlier plans stay until their handover, so the plan alone is no bound."""
@@ -188,7 +212,14 @@ class ShardHost:
                 row_count = head.row_count // part_type.shard_count + 1
                 shard_bytes[name] = estimate_base_bytes(row_count, part_type.dimension)
         held_counts = {name: len(self._list_held_shards(name)) for name in shard_bytes}
-        limits = compute_shard_limits(self._disk_usage, shard_bytes, held_counts)
+        now, usage = time.monotonic(), self._disk_usage
+        reserved_bytes = self.count_reserved_bytes(now)
+        reserved_bytes += min(CACHE_RESERVE_BYTES, max(shard_bytes.values(), default=0) // 2)
+        usage = DiskUsage(usage.free_bytes - reserved_bytes, usage.stored_bytes)
+        limits = compute_shard_limits(usage, shard_bytes, held_counts)
+        for name in limits.keys() & self._declined_at.keys():
+            if now - self._declined_at[name] < _FAILURE_EXPIRY_SECONDS:
+                limits[name] = 0
         limits = {
             name: limit for name, limit in limits.items() if limit < part_types[name].shard_count
         }
@@ -202,6 +233,10 @@ class ShardHost:
             replica = await self.open_replica(name)
             await replica.follow_head(self._catalog.heads[name], self._loading[name])
             self._load_failures.record_success(name)
+        except InsufficientSpaceError:  # Only this bank moves to another node.
+            self._declined_at[name] = time.monotonic()
+            await asyncio.sleep(_MIN_FAILURE_SECONDS)
+            raise
         except Exception:
             if name not in self._catalog.heads:  # It has been deleted.
                 return
@@ -211,15 +246,10 @@ class ShardHost:
         finally:
             del self._loading[name], self._loading_since[name]
 
-    async def update_shards(self) -> None:
-        await self._measure_disk()
-        own = self._peers.member
-        state = self._peers.get_state(own)
-        if state is None or not state.can_score:
-            return
-        self._update_shard_limits()
-        plan, self._has_plan = self._placement.get_own_plan(), True
+    def _apply_plan(self) -> None:
+        own, plan = self._peers.member, self._placement.get_own_plan()
         self._assigned = {name: shards[own] for name, shards in plan.items() if own in shards}
+        self._has_plan, self._stored_counts = True, {}
         for name, replica in self.replicas.items():
             assigned = self._assigned.get(name, ())
             surplus = replica.current.shards.keys() - assigned if replica.current else set()
@@ -232,6 +262,21 @@ class ShardHost:
                 and self._placement.is_served_elsewhere(name, surplus, plan.get(name, {}))
             ):
                 replica.release_shards(assigned)
+
+    async def update_shards(self) -> None:
+        if self._stored_counts is None:
+            self._stored_counts = {
+                name: await (await self.open_replica(name)).count_stored_shards()
+                for name in await self._open_cached_stores()
+            }
+        await self._measure_disk()
+        own = self._peers.member
+        state = self._peers.get_state(own)
+        if state is None or not state.can_score:
+            return
+        self._update_shard_limits()
+        if self._peers.has_current_view or not self._has_plan:
+            self._apply_plan()
         self._lacks_space = False
         served = {name: self._list_served_shards(name) for name in self._catalog.heads}
         self._residencies.update_residencies(self.replicas, served, state.shard_memory_bytes)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import time
+from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
@@ -34,9 +35,10 @@ def _create_host(member: Member, state: NodeState) -> Host:
         member,
         state.core_count,
         state.shard_memory_bytes,
-        loaded_counts,
+        loaded_counts | state.loading,
         state.feature_level >= 1,
         state.shard_limits,
+        frozenset(state.loading),
     )
 
 
@@ -134,14 +136,12 @@ class Placement:
             if not part_type.is_retired
             and (pool == CENTRAL_POOL or pool in part_type.settings.sites)
         ]
-        node_count = sum(m.scoring and key == pool for m, key in self.get_pools().items())
         inputs = (
             hosts,
-            node_count,
             [(d.part_type, d.shard_bytes, d.core_count, d.parts_per_second) for d in pool_demands],
         )
         if pool not in self._plans or self._plans[pool][0] != inputs:
-            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands, node_count)))
+            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands)))
         return self._plans[pool][1]
 
     def get_own_plan(self) -> dict[str, Assignment]:
@@ -159,13 +159,17 @@ class Placement:
         }
 
     def is_loaded(self, name: str, assignment: Assignment) -> bool:
-        """Return whether every node of `assignment` reports all of its shards."""
+        """Return whether the nodes of `assignment` report the configured number of replicas."""
+        planned_counts, loaded_counts = Counter[int](), Counter[int]()
         for member, shards in assignment.items():
-            state = self._peers.get_state(member)
-            loaded = state.loaded.get(name) if state else None
-            if loaded is None or not set(shards) <= set(loaded.shards):
-                return False
-        return bool(assignment)
+            planned_counts.update(shards)
+            if (state := self._peers.get_state(member)) and name in state.loaded:
+                loaded_counts.update(set(shards).intersection(state.loaded[name].shards))
+        replica_count = self._catalog.part_types[name].settings.replica_count
+        return bool(assignment) and all(
+            loaded_counts[shard] >= min(count, replica_count)
+            for shard, count in planned_counts.items()
+        )
 
     def is_served_elsewhere(
         self, name: str, shards: Collection[int], assignment: Assignment

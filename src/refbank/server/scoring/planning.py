@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
+from refbank.forks import cached_property
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.peers import rank_members
 
@@ -14,9 +16,9 @@ Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
 _GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
-# Of a node's cores for searches, or of its GIL. The kernel's networking takes about as much
-# again, and the failure of a part type's other replica doubles both.
-_MAX_UTILIZATION = 0.2
+# Of a node's cores for searches, or of its GIL. A node holds 100 ms up to about 0.5, and the
+# failure of a part type's other replica doubles its load.
+_MAX_UTILIZATION = 0.25
 _MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, which is a part of its memory.
 _MAX_OVERCOMMIT = 1.6
@@ -24,10 +26,9 @@ _MAX_OVERCOMMIT = 1.6
 # least sufficient step spreads that evenly. At the last one, codes nearly fill the budget.
 _DISK_OVERCOMMITS = (1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 3.5)
 MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
-_MAX_FILL = 0.9  # Whole banks do not fill a node exactly.
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
-# Added replicas that are not loaded yet. Each finished load can move the others.
-_MAX_PENDING_COUNT = 4
+_MAX_FILL_RATIO = 0.9  # of a moved bank's destination, after the move, to its source before it
+_MAX_PENDING_COUNT = 4  # unfinished loads, beyond which no replica is added for load or moved
 
 
 @dataclass(frozen=True)
@@ -35,9 +36,10 @@ class Host:
     member: Member
     core_count: int
     memory_bytes: int
-    loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, by part type
+    loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, with loading ones
     reads_rows_from_disk: bool = False
     shard_limits: Mapping[str, int] = field(default_factory=dict)  # by its disk; see disk_budget.py
+    loading_names: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -56,59 +58,87 @@ class Demand:
     def name(self) -> str:
         return self.part_type.name
 
-    @property
+    @cached_property
     def shard_bytes(self) -> int:
         # Rounded up to a power of two, so that a growing bank seldom moves.
         row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
         total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
         return total_bytes // self.part_type.shard_count + 1
 
+    @property
+    def bank_bytes(self) -> int:
+        return self.shard_bytes * self.part_type.shard_count
+
 
 class _Planner:
-    def __init__(
-        self, hosts: Sequence[Host], demands: Sequence[Demand], load_overcommit: float
-    ) -> None:
-        self._load_overcommit = load_overcommit
+    def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
+        # Nodes of release 0.3.0 must agree. They neither overcommit nor prefer loaded replicas.
+        self._is_upgraded = all(host.reads_rows_from_disk for host in hosts)
+        self._overcommits = _DISK_OVERCOMMITS if self._is_upgraded else (1.0,)
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
-        self._holders = {
-            d.name: {h.member for h in hosts if d.name in h.loaded_counts} for d in demands
-        }
         self._used_bytes: Counter[Member] = Counter()
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
+        self._kept = self._select_kept_holders()
         # Loaded replicas keep their memory. Otherwise those of a lost node would displace them.
         self._reserved_bytes: dict[Member, dict[str, int]] = {member: {} for member in self._hosts}
         for demand in demands:
-            name = demand.name
-            holders = rank_members(self._holders[name], name)
-            for member in holders[: demand.part_type.settings.replica_count]:
+            name, replica_count = demand.name, demand.part_type.settings.replica_count
+            holders = [m for m in self._rankings[name] if name in self._hosts[m].loaded_counts]
+            is_complete = self._is_upgraded and len(self._kept[name]) >= replica_count
+            for member in self._kept[name] if is_complete else holders[:replica_count]:
                 shard_count = self._hosts[member].loaded_counts[name]
                 self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
 
-    def release_reservations(self) -> None:
-        for reserved_bytes in self._reserved_bytes.values():
-            reserved_bytes.clear()
+    def _accepts_whole_bank(self, member: Member, demand: Demand) -> bool:
+        shard_count = demand.part_type.shard_count
+        limit = demand.part_type.settings.max_shards_per_node or shard_count
+        return min(limit, self._hosts[member].shard_limits.get(demand.name, limit)) >= shard_count
 
-    def place_replica(
-        self, demand: Demand, members: Sequence[Member] | None = None, overcommit: float = 1.0
-    ) -> bool:
+    def _is_worth_another_replica(self, demand: Demand, replica_count: int) -> bool:
+        host = min(self._hosts.values(), key=lambda host: host.core_count)
+        return demand.compute_utilization(host) > _MIN_UTILIZATION * replica_count
+
+    def _select_kept_holders(self) -> dict[str, list[Member]]:
+        """Return the nodes that keep each whole bank. The fullest ones drop surplus replicas."""
+        held_bytes = {
+            member: sum(host.loaded_counts.get(d.name, 0) * d.shard_bytes for d in self._demands)
+            for member, host in self._hosts.items()
+        }
+        kept = {}
+        for demand in self._demands:
+            kept[demand.name] = holders = [
+                member
+                for member in self._rankings[demand.name]
+                if self._hosts[member].loaded_counts.get(demand.name)
+                == demand.part_type.shard_count
+                and self._accepts_whole_bank(member, demand)
+            ]
+            while len(holders) > demand.part_type.settings.replica_count:
+                if self._is_worth_another_replica(demand, len(holders) - 1):
+                    break
+                fullest = max(
+                    reversed(holders), key=lambda m: held_bytes[m] / self._hosts[m].memory_bytes
+                )
+                holders.remove(fullest)
+                held_bytes[fullest] -= demand.bank_bytes
+        return kept
+
+    def _count_free_shards(self, demand: Demand, overcommit: float, member: Member) -> int:
+        host, name = self._hosts[member], demand.name
+        free_bytes = host.memory_bytes * overcommit - self._used_bytes[member]
+        free_bytes -= sum(size for key, size in self._reserved_bytes[member].items() if key != name)
+        disk_limit = host.shard_limits.get(name, demand.part_type.shard_count)
+        disk_count = disk_limit - len(self.plan[name].get(member, ()))
+        return max(min(int(free_bytes // demand.shard_bytes), disk_count), 0)
+
+    def _place_replica(self, demand: Demand, members: Sequence[Member], overcommit: float) -> bool:
         """Add a replica of every shard on the first of `members` with room, or change nothing."""
         part_type, assignment = demand.part_type, self.plan[demand.name]
         limit = part_type.settings.max_shards_per_node or part_type.shard_count
-        shard_bytes = demand.shard_bytes
-
-        def count_free_shards(member: Member) -> int:
-            free_bytes = self._hosts[member].memory_bytes * overcommit - self._used_bytes[member]
-            free_bytes -= sum(
-                v for k, v in self._reserved_bytes[member].items() if k != demand.name
-            )
-            disk_limit = self._hosts[member].shard_limits.get(demand.name, part_type.shard_count)
-            disk_count = disk_limit - len(assignment.get(member, ()))
-            return max(min(int(free_bytes // shard_bytes), disk_count), 0)
-
+        count_free_shards = functools.partial(self._count_free_shards, demand, overcommit)
         remaining = list(range(part_type.shard_count))
         additions: Assignment = {}
-        members = self._rankings[demand.name] if members is None else members
         sufficient = (
             member
             for member in members
@@ -139,14 +169,64 @@ class _Planner:
             return False
         for member, shards in additions.items():
             assignment[member] = tuple(sorted(assignment.get(member, ()) + shards))
-            self._used_bytes[member] += len(shards) * shard_bytes
+            self._used_bytes[member] += len(shards) * demand.shard_bytes
             self._reserved_bytes[member].pop(demand.name, None)
         return True
 
-    def keep_replica(self, demand: Demand, overcommit: float) -> bool:
+    def _list_whole_hosts(self, demand: Demand, members: Sequence[Member]) -> list[Member]:
+        return [
+            m
+            for m in members
+            if self._accepts_whole_bank(m, demand)
+            and demand.bank_bytes <= self._hosts[m].memory_bytes
+        ]
+
+    def _place_with_least_overcommit(
+        self, demand: Demand, members: Sequence[Member], max_overcommit: float
+    ) -> bool:
+        """Leaving rows on a disk is better than splitting a bank that one node could hold."""
+        overcommits = [step for step in self._overcommits if step <= max_overcommit]
+        candidates = self._list_whole_hosts(demand, members)
+        for step, member in itertools.product(overcommits, candidates):
+            if self._count_free_shards(demand, step, member) >= demand.part_type.shard_count:
+                return self._place_replica(demand, [member], step)
+        return any(self._place_replica(demand, members, step) for step in overcommits)
+
+    def _keep_replica(self, demand: Demand) -> bool:
         """Add a replica where it is loaded, or change nothing."""
-        holders = [m for m in self._rankings[demand.name] if m in self._holders[demand.name]]
-        return self.place_replica(demand, holders, overcommit)
+        members = [m for m in self._kept[demand.name] if m not in self.plan[demand.name]]
+        return any(self._place_replica(demand, [m], self._overcommits[-1]) for m in members)
+
+    def place_configured_replicas(self) -> None:
+        """Every part type gets one replica before any gets two."""
+        requests = [
+            (index, demand)
+            for demand in self._demands
+            for index in range(min(demand.part_type.settings.replica_count, len(self._hosts)))
+        ]
+        for index, demand in sorted(requests, key=lambda request: request[0]):
+            members, limit = self._rankings[demand.name], self._overcommits[-1]
+            if self._is_upgraded and self._keep_replica(demand):
+                continue
+            if self._is_upgraded and self._list_whole_hosts(demand, members):
+                # Beyond the budgets, the emptiest node takes it, and not the first.
+                members = sorted(
+                    members,
+                    key=lambda m: max(self._compute_fill(m, demand.bank_bytes), 1),
+                )
+            if self._place_with_least_overcommit(demand, members, limit):
+                continue
+            for reserved_bytes in self._reserved_bytes.values():
+                reserved_bytes.clear()
+            if not self._place_replica(demand, members, limit) and index == 0:
+                self._place_replica(demand, members, _MAX_OVERCOMMIT * limit)
+
+    def _count_pending_loads(self) -> int:
+        return sum(
+            name in host.loading_names or name not in host.loaded_counts
+            for name in (demand.name for demand in self._demands if self._kept[demand.name])
+            for host in map(self._hosts.__getitem__, self.plan[name])
+        )
 
     def _count_replicas(self, demand: Demand) -> float:
         return max(sum(map(len, self.plan[demand.name].values())), 1) / demand.part_type.shard_count
@@ -163,29 +243,21 @@ class _Planner:
                 utilizations[member] += fraction * self._compute_share(demand, member)
         return utilizations
 
-    def _keep_loaded_replicas(self, demand: Demand) -> None:
-        """Without this, the loss of one node changes every later choice, and moves many banks."""
-        for member in self._rankings[demand.name]:
-            if (
-                self._hosts[member].loaded_counts.get(demand.name) == demand.part_type.shard_count
-                and self._compute_share(demand, member) > _MIN_UTILIZATION
-            ):
-                self.place_replica(demand, [member], self._load_overcommit)
-
     def add_replicas_for_load(self) -> None:
         """While a node is too busy, replicate the part type that takes the most of it."""
         demands = [demand for demand in self._demands if demand.core_count]
         for demand in demands:
-            self._keep_loaded_replicas(demand)
-        utilizations = self._compute_utilizations()
-        pending_count, any_member = 0, min(self._hosts, key=lambda member: member.node_id)
+            while self._is_worth_another_replica(demand, len(self.plan[demand.name])):
+                if not self._keep_replica(demand):
+                    break
+        utilizations, pending_count = self._compute_utilizations(), self._count_pending_loads()
+        any_member = min(self._hosts, key=lambda member: member.node_id)
         while demands:
             demand = max(demands, key=lambda demand: self._compute_share(demand, any_member))
             previous = set(self.plan[demand.name])
             if self._add_replica_if_busy(demand, utilizations, pending_count < _MAX_PENDING_COUNT):
-                pending_count += (
-                    not self.plan[demand.name].keys() - previous <= self._holders[demand.name]
-                )
+                added = self.plan[demand.name].keys() - previous
+                pending_count += any(demand.name not in self._hosts[m].loaded_counts for m in added)
                 utilizations = self._compute_utilizations()
             else:
                 demands.remove(demand)
@@ -203,62 +275,77 @@ class _Planner:
             m: utilizations[m] + demand.compute_utilization(self._hosts[m]) / replica_count
             for m in self._rankings[demand.name]
         }
-        holders = self._holders[demand.name]
+        holders = {m for m in expected if demand.name in self._hosts[m].loaded_counts}
         members = sorted(
             (m for m in expected if m in holders or (may_load and expected[m] < highest)),
             key=lambda member: (member not in holders, max(expected[member], _MAX_UTILIZATION)),
         )
-        return self.place_replica(demand, members, self._load_overcommit)
+        mean_fill = self._used_bytes.total() / sum(h.memory_bytes for h in self._hosts.values())
+        return self._place_with_least_overcommit(
+            demand, members, _LOAD_OVERCOMMIT * max(mean_fill, 1.0)
+        )
+
+    def _compute_fill(self, member: Member, added_bytes: int = 0) -> float:
+        added_bytes += sum(self._reserved_bytes[member].values())
+        return (self._used_bytes[member] + added_bytes) / self._hosts[member].memory_bytes
+
+    def _find_destination(self, demand: Demand, source: Member) -> Member | None:
+        """It must stay less full than `source`, or `_select_kept_holders` would undo the move."""
+        ranking, source_fill = self._rankings[demand.name], self._compute_fill(source)
+        preferred = ranking[: ranking.index(source)]
+        for member in sorted(ranking, key=self._compute_fill) if source_fill > 1 else preferred:
+            fill = self._compute_fill(member, demand.bank_bytes)
+            wins_tie = fill == source_fill and not self._used_bytes[member] and member in preferred
+            if (
+                (fill < _MAX_FILL_RATIO * source_fill or wins_tie)
+                and fill <= MAX_DISK_OVERCOMMIT
+                and member not in self.plan[demand.name]
+                and self._accepts_whole_bank(member, demand)
+            ):
+                return member
+        return None
+
+    def _move_replica(self, demands: Sequence[Demand]) -> bool:
+        for source in sorted(self._hosts, key=lambda m: (-self._compute_fill(m), m.node_id)):
+            for demand in demands:
+                assignment = self.plan[demand.name]
+                is_whole = len(assignment.get(source, ())) == demand.part_type.shard_count
+                if is_whole and (destination := self._find_destination(demand, source)):
+                    assignment[destination] = assignment.pop(source)
+                    self._used_bytes[source] -= demand.bank_bytes
+                    self._used_bytes[destination] += demand.bank_bytes
+                    return True
+        return False
+
+    def balance_memory(self) -> None:
+        """Move idle banks off nodes that exceed their budgets, and to new nodes that rank first."""
+        demands = [
+            demand
+            for demand in sorted(self._demands, key=lambda demand: demand.core_count)
+            if self._kept[demand.name]
+            and not self._is_worth_another_replica(demand, len(self.plan[demand.name]))
+        ]
+        while self._is_upgraded and self._count_pending_loads() < _MAX_PENDING_COUNT:
+            if not self._move_replica(demands):
+                break
 
 
-def _select_overcommit(hosts: Sequence[Host], demands: Sequence[Demand], node_count: int) -> float:
-    """Return the least one with which `node_count` nodes like `hosts` hold all replicas."""
-    capacity_bytes = _MAX_FILL * node_count * sum(host.memory_bytes for host in hosts) / len(hosts)
-    needed_bytes = sum(
-        d.shard_bytes
-        * d.part_type.shard_count
-        * min(d.part_type.settings.replica_count, node_count)
-        for d in demands
-    )
-    sufficient = (step for step in _DISK_OVERCOMMITS if step * capacity_bytes >= needed_bytes)
-    return next(sufficient, MAX_DISK_OVERCOMMIT)
-
-
-def plan_placement(
-    hosts: Sequence[Host], demands: Sequence[Demand], node_count: int = 0
-) -> Mapping[str, Assignment]:
-    """Place the configured replicas by rendezvous hashing, then more wherever a node is busy.
+def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[str, Assignment]:
+    """Keep the loaded replicas, place missing ones by rendezvous hashing, and add more for load.
 
     The shards of one replica share a node if they fit, because a query then crosses the network
     once. Load only adds replicas: moving a bank costs gigabytes, just when the nodes are busiest.
-    `node_count` is the number of scoring nodes, including those that are down.
     """
     if not hosts:
         return {demand.name: {} for demand in demands}
     # If the full banks fit, they get their room from the start, and never move as they grow.
     full_demands = [replace(demand, row_count=demand.part_type.capacity) for demand in demands]
-    full_bytes = [demand.shard_bytes * demand.part_type.shard_count for demand in full_demands]
+    full_bytes = [demand.bank_bytes for demand in full_demands]
     memory_bytes = [host.memory_bytes for host in hosts]
     if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
         demands = full_demands
-    overcommit, limit, lacks_nodes = 1.0, 1.0, False
-    if all(host.reads_rows_from_disk for host in hosts):  # Those of release 0.3.0 must agree.
-        overcommit, limit = _select_overcommit(hosts, demands, len(hosts)), MAX_DISK_OVERCOMMIT
-        # The room that a node's loss adds on the others must not attract their replicas.
-        lacks_nodes = overcommit > _select_overcommit(hosts, demands, max(node_count, len(hosts)))
-    planner = _Planner(hosts, demands, min(max(_LOAD_OVERCOMMIT, overcommit), limit))
-    requests = [
-        (index, demand)
-        for demand in demands
-        for index in range(min(demand.part_type.settings.replica_count, len(hosts)))
-    ]
-    for index, demand in sorted(requests, key=lambda request: request[0]):
-        if lacks_nodes and planner.keep_replica(demand, overcommit):
-            continue
-        if planner.place_replica(demand, overcommit=overcommit):
-            continue
-        planner.release_reservations()
-        if not planner.place_replica(demand, overcommit=limit) and index == 0:
-            planner.place_replica(demand, overcommit=_MAX_OVERCOMMIT * limit)
+    planner = _Planner(hosts, demands)
+    planner.place_configured_replicas()
     planner.add_replicas_for_load()
+    planner.balance_memory()
     return planner.plan

@@ -9,6 +9,7 @@ import time
 from collections.abc import Collection, Sequence
 
 from refbank.banks.export import rebuild_index
+from refbank.banks.store import read_manifest
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.scores import ScoreQuery
@@ -51,6 +52,15 @@ class BankReplica(Subscriber):
     def start_repair(self) -> None:
         if self.files.damaged_digests:
             self._loads.start_task("repairing row files", self.repair_row_files)
+
+    async def count_stored_shards(self) -> int:
+        """Return how many bases of the last served version are still on the disk."""
+        with contextlib.suppress(RefbankError, OSError):
+            if (digest := await self.read_served_digest()) is not None:
+                manifest = await asyncio.to_thread(read_manifest, self.blobs, digest)
+                bases = [layout.base for layout in manifest.shards]
+                return len(bases) - len(await asyncio.to_thread(self.blobs.find_missing, bases))
+        return 0
 
     async def find_manifest(self, version: int) -> Manifest:
         """Return a committed manifest: from memory, this node's history or a storage node."""

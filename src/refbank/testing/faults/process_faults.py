@@ -15,9 +15,12 @@ import psutil
 from refbank.errors import UnavailableError
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES, SPREAD
+from refbank.testing.faults.startup_code import install_startup_code
 from refbank.testing.faults.testbed import FaultTestbed, repeat_in_background
 
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+# Under libfaketime 0.9.10, `time.sleep` fails with EINVAL.
+_SLEEP_REPLACEMENT = "import select, time\ntime.sleep = lambda s: select.select([], [], [], s)\n"
 
 logger = logging.getLogger(__name__)
 
@@ -202,11 +205,12 @@ def jump_clocks(testbed: FaultTestbed) -> None:
     """Step the wall clocks of some nodes forwards and backwards while they run."""
     indices = testbed.choose_nodes(testbed.rng.randint(1, len(testbed.voters)))
     paths = {index: testbed.directory / f"node-{index}.faketime" for index in indices}
+    environment = install_startup_code(testbed.directory / "faketime", _SLEEP_REPLACEMENT)
     with testbed.allow_lost_quorum():
         testbed.kill_nodes(indices)
         for index, path in paths.items():
             path.write_text("+0")
-            testbed.node_environments[index] = {
+            testbed.node_environments[index] = environment | {
                 "LD_PRELOAD": str(FAKETIME_LIBRARY),
                 "FAKETIME_TIMESTAMP_FILE": str(path),
                 "FAKETIME_CACHE_DURATION": "1",

@@ -8,17 +8,15 @@ from typing import Any
 from unittest import mock
 
 from refbank.server.distribution.sender import BlobSender
+from refbank.testing.faults.startup_code import install_startup_code
 
 _MARKER_NAME = "altered"
 
 
 def prepare_environment(directory: Path) -> dict[str, str]:
     """Return the environment in which a node's process calls `alter_sent_blobs` at its start."""
-    directory.mkdir(exist_ok=True)
-    (directory / "sitecustomize.py").write_text(
-        f"from {__name__} import alter_sent_blobs\nalter_sent_blobs({str(directory)!r})\n"
-    )
-    return {"PYTHONPATH": str(directory)}
+    code = f"from {__name__} import alter_sent_blobs\nalter_sent_blobs({str(directory)!r})\n"
+    return install_startup_code(directory, code)
 
 
 def alter_sent_blobs(directory: str) -> None:

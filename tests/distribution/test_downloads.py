@@ -13,6 +13,7 @@ from refbank.banks.shards import build_base, write_base, write_delta
 from refbank.client import version_source
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import Connection
+from refbank.protocol.identity import CLUSTER_HEADER, ClusterIdentity, encode_identity
 from refbank.protocol.manifests import ShardLayout
 from refbank.protocol.messages import PartType
 from refbank.protocol.replication import Source
@@ -60,6 +61,11 @@ class MockNode:
         return response
 
 
+async def add_cluster_header(_, response):
+    identity = ClusterIdentity(cluster_id="a", created_at_ms=1)
+    response.headers[CLUSTER_HEADER] = encode_identity(identity)
+
+
 @contextlib.asynccontextmanager
 async def open_source(blobs, **nodes_by_site):
     """Yield the source of a station at the site `plant`, which has already learned a head."""
@@ -68,6 +74,7 @@ async def open_source(blobs, **nodes_by_site):
         for site, node in nodes_by_site.items():
             application = web.Application()
             application.router.add_get("/{path:.*}", node.send_blob)
+            application.on_response_prepare.append(add_cluster_header)
             server = await stack.enter_async_context(TestServer(application))
             sources.append(Source(str(server.make_url("")), site))
         connection = Connection([sources[0].url], "token", None)

@@ -48,11 +48,8 @@ FROM_OTHER_OLD_BACKUP = create_identity(
         (UPGRADED, FROM_OLD_BACKUP, "descendant"),
         (UPGRADED, FROM_OTHER_OLD_BACKUP, "foreign"),
         (FROM_OLD_BACKUP, UPGRADED, "foreign"),
-        (None, None, "same"),
         (None, UPGRADED, "same"),
         (None, CHILD, "descendant"),
-        (UPGRADED, None, "same"),
-        (FROM_OLD_BACKUP, None, "foreign"),
     ],
 )
 def test_classification(stored, observed, expected):

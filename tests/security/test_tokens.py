@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol import credentials
+from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.heads import HeadStatement, read_head_key, sign_head, verify_head
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience, address_token
@@ -110,3 +111,27 @@ async def test_forwarded_request_carries_no_token_of_the_forwarding_node():
             )
     await transport.close()
     assert all(received[0]) and received[1] == ["Bearer caller", None]
+
+
+def test_node_with_the_shared_secret_sends_only_an_addressed_token_until_the_rotation():
+    secrets = NodeSecrets(
+        format_version=1, upgraded_cluster_id="", cluster_secret="old", shared_secret="old"
+    )
+    headers = Keyring(secrets, "a").create_headers(audience := Audience("b", "http://b"))
+    assert list(headers) == ["Authorization"]
+    token = headers["Authorization"].removeprefix("Bearer ")
+    for cluster_secret in ("old", "new"):
+        receiver = Keyring(msgspec.structs.replace(secrets, cluster_secret=cluster_secret), "b")
+        assert receiver.authenticate_caller(token, headers, [audience.url]).audience == audience
+
+
+async def test_client_refuses_an_answer_without_a_cluster_identity():
+    async def answer_request(_):
+        return web.json_response([])
+
+    application, transport = web.Application(), Transport(TOKEN, guard=ClusterTracker())
+    application.router.add_get("/", answer_request)
+    async with test_utils.TestServer(application) as server:
+        with pytest.raises(UnavailableError, match="without the header Refbank-Cluster"):
+            await transport.request_bytes(str(server.make_url("")), "GET", "/", timeout_seconds=60)
+    await transport.close()

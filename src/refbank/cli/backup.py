@@ -40,6 +40,7 @@ from refbank.protocol.identity import (
     classify_cluster,
     compute_authority_digest,
     describe_foreign_cluster,
+    get_cluster_id,
 )
 from refbank.protocol.ledger import Retraction
 from refbank.protocol.manifests import Manifest
@@ -220,7 +221,7 @@ def run_backup_command(
         # A head that was read after a deletion may be that of the name's next part type.
         if _list_tombstones(client) != tombstones:
             raise UnavailableError("a part type was deleted during the backup; retry")
-        if classify_cluster(identity, client.get_cluster_identity()) != "same":
+        if get_cluster_id(client.get_cluster_identity()) != identity.cluster_id:
             raise UnavailableError("the cluster was restored during the backup; retry")
         if omitted := {e.part_type.name for e in previous if e.digest} - {
             copied.head.part_type for copied in copies

@@ -17,7 +17,7 @@ class ClusterTracker:
     def cluster_id(self) -> str | None:
         return None if self.identity is None else self.identity.cluster_id
 
-    def check_node(self, url: str, observed: ClusterIdentity | None) -> None:
+    def check_node(self, url: str, observed: ClusterIdentity) -> None:
         known = self.identity
         if known is None:
             self.identity = observed
@@ -28,9 +28,9 @@ class ClusterTracker:
                 f"{url} belongs to {describe_foreign_cluster(known, observed)}, the cluster that "
                 "this client has used; if the cluster was rebuilt, create a new client"
             )
-        if observed is not None and relation == "descendant":
+        if relation == "descendant":
             self.identity = observed
             # The node has refused the request, which named the previous cluster.
             raise UnavailableError(f"the cluster was restored as cluster_id={observed.cluster_id}")
-        if observed is not None and observed.restored_at_ms > known.restored_at_ms:
+        if observed.restored_at_ms > known.restored_at_ms:
             self.identity = observed

@@ -44,7 +44,7 @@ class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_upgraded(self) -> bool:
-        """Whether nodes and stored state without an identity can belong to this cluster."""
+        """Whether stored state without an identity can belong to this cluster."""
         return self.created_at_ms == 0
 
     @property
@@ -61,7 +61,7 @@ class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
         return (own, *self.ancestors)
 
 
-def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity | None) -> Relation:
+def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity) -> Relation:
     """Return what the `observed` cluster is to state that belongs to the `stored` one.
 
     - "same": the state is valid. Store `observed`, which may list more ancestors.
@@ -69,12 +69,10 @@ def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity |
       ancestor. Discard what was derived from versions, then store `observed`.
     - "foreign": `observed` is unrelated, or a restore has replaced it. Change nothing.
 
-    None is a node of release 0.2.0, or state that was never labeled.
+    `stored` is None for state that was never labeled.
     """
     if stored is None:
-        return "descendant" if observed is not None and observed.ancestors else "same"
-    if observed is None:
-        return "same" if stored.is_upgraded else "foreign"
+        return "descendant" if observed.ancestors else "same"
     if observed.cluster_id == stored.cluster_id:
         return "same"
     if any(ancestor.cluster_id == stored.cluster_id for ancestor in observed.ancestors):
@@ -103,7 +101,7 @@ def format_cluster(identity: ClusterIdentity | None) -> str:
     return format_cluster_id(get_cluster_id(identity))
 
 
-def describe_foreign_cluster(stored: ClusterIdentity, observed: ClusterIdentity | None) -> str:
+def describe_foreign_cluster(stored: ClusterIdentity, observed: ClusterIdentity) -> str:
     """Name both clusters and say why `observed` is foreign."""
     is_replaced = classify_cluster(observed, stored) == "descendant"
     cause = "which a restore has replaced with" if is_replaced else "which was not restored from"

@@ -48,7 +48,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=
     row_count: int
     acknowledged_at: float
     # Exempts a resend from screening if a restore or a recovery has lost the contribution.
-    # Equality ignores it, because nodes and stations of release 0.2.0 drop it.
+    # Equality ignores it, because a receipt that release 0.2.0 stored lacks it.
     signature: str | None = None
 
     def _get_compared_fields(self) -> tuple[object, ...]:

@@ -15,7 +15,7 @@ from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE, verify_token
 from refbank.protocol.messages import Credential
 from refbank.protocol.signatures import SigningKey, verify_signature
 
-# Carries the token while Authorization holds one of release 0.2.0.
+# During `cluster rotate-secret`: the new key's token, while Authorization has the old secret's.
 NODE_TOKEN_HEADER = "Refbank-Node-Token"
 
 

@@ -86,7 +86,7 @@ class ClusterGuard(Protocol):
     def cluster_id(self) -> str | None:
         """The ID that requests name, or None if any cluster may answer."""
 
-    def check_node(self, url: str, observed: ClusterIdentity | None) -> None:
+    def check_node(self, url: str, observed: ClusterIdentity) -> None:
         """Raise UnavailableError if a response of the `observed` cluster must not be used."""
 
 
@@ -241,10 +241,15 @@ class Transport:
             raise NodeUnreachableError(f"{url} claims a restore that the cluster has not signed")
         # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.
         if self._guard is not None and (observed is not None or response.status < 500):
+            if observed is None:
+                raise ForeignNodeError(
+                    f"{url} answered without the header {CLUSTER_HEADER}: a proxy removes it, or "
+                    "the server is no node of release 0.3.0 or later"
+                )
             try:
                 self._guard.check_node(url, observed)
             except ForeignNodeError as error:
-                if key and observed and verify_identity(key, header):
+                if key and verify_identity(key, header):
                     error.signed_identity = observed
                 raise
         try:

@@ -89,13 +89,16 @@ class Keyring:
         if secrets.shared_secret:
             self.private_keys.append(shared_key := SigningKey(secrets.shared_secret))
             self._token_keys.add(shared_key.public_key)
-            self._legacy_token = credentials.sign_legacy_token(secrets.shared_secret, credential)
+            if not self.has_shared_signing_key:  # A peer may not have the new key yet.
+                self._legacy_token = credentials.sign_legacy_token(
+                    secrets.shared_secret, credential
+                )
         self._verify_cached = functools.lru_cache(_CACHED_TOKEN_COUNT)(self._verify_token)
         self.create_headers = functools.lru_cache(4096)(self._create_headers)
 
     @property
     def trusts_every_node(self) -> bool:
-        """Whether the shared secret is still valid, so that peers may run release 0.2.0."""
+        """Whether the shared secret is still valid, so that peers may sign with either key."""
         return bool(self._secrets.shared_secret)
 
     @property
@@ -112,7 +115,8 @@ class Keyring:
 
     def issue_token(self, credential: Credential) -> str:
         has_rights = credential.part_types is not None or credential.may_replicate
-        if self.has_shared_signing_key and not has_rights:  # Nodes of release 0.2.0 accept it too.
+        # Only this form can be derived from the credential, and so outlive the shared secret.
+        if self.has_shared_signing_key and not has_rights:
             return credentials.sign_legacy_token(self._secrets.shared_secret or "", credential)
         return credentials.sign_token(self.get_signing_key(), credential)
 

@@ -49,26 +49,23 @@ class ClusterBinding:
         self._replacement = description
         self.is_refused = self.is_refused or description is not None
 
-    def _refuse_cluster(self, observed: ClusterIdentity | None, description: str) -> None:
+    def _refuse_cluster(self, observed: ClusterIdentity, description: str) -> None:
         self.is_refused = True
-        message = (
+        raise ForeignClusterError(
             f"state_directory={self._path.parent} belongs to another cluster: the client reaches "
-            f"{description}; correct the client's endpoints, or restore a backup into that cluster"
+            f"{description}; correct the client's endpoints, or restore a backup into that "
+            f"cluster, or pass adopt_cluster_id={observed.cluster_id!r} to Station"
         )
-        if observed is not None:
-            message += f", or pass adopt_cluster_id={observed.cluster_id!r} to Station"
-        raise ForeignClusterError(message)
 
     def check_identity(self, observed: ClusterIdentity | None) -> None:
-        """Adopt the cluster that has just answered, or raise ForeignClusterError."""
-        if observed != self.identity:
+        """Adopt the cluster that has just answered, if any, or raise ForeignClusterError."""
+        if observed is not None and observed != self.identity:
             with self._lock:
                 if self.identity and classify_cluster(self.identity, observed) == "foreign":
                     self._refuse_cluster(
                         observed, describe_foreign_cluster(self.identity, observed)
                     )
-                if observed is not None:
-                    self.store_identity(observed)
+                self.store_identity(observed)
         if (replacement := self._replacement) is not None:
             raise ForeignClusterError(replacement)
         self.is_refused = False
@@ -78,7 +75,7 @@ class ClusterBinding:
         bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
         observed = bank.client.fetch_cluster_identity(timeout_seconds=timeout_seconds)
         # State of release 0.2.0 has no identity, but only a rebuilt cluster is below its floor.
-        is_unrelated = self.identity is None and observed is not None and not observed.ancestors
+        is_unrelated = self.identity is None and not observed.ancestors
         if is_unrelated and self._floor.is_above_head(bank):
             description = f"{format_cluster(observed)}, which lacks versions that the station saw"
             self._refuse_cluster(observed, description)

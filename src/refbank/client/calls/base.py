@@ -41,10 +41,11 @@ class BaseCalls:
 
     async def fetch_cluster_identity(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
-    ) -> ClusterIdentity | None:
+    ) -> ClusterIdentity:
         """Like `get_cluster_identity`, after one request to any node. Needs no quorum."""
         await self._connection.request_bytes("GET", "/health", timeout_seconds)
-        return self._connection.cluster.identity
+        assert self.cluster_identity is not None  # The transport refuses an answer without one.
+        return self.cluster_identity
 
     async def close(self) -> None:
         await self._connection.close()

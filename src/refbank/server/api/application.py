@@ -12,6 +12,7 @@ from aiohttp import BasicAuth, web
 
 from refbank.errors import (
     AuthenticationError,
+    ForeignClusterError,
     NotFoundError,
     RefbankError,
     ReviewError,
@@ -87,8 +88,9 @@ def _check_cluster(node: Node, request: web.Request, credential: Credential) -> 
     """Refuse a request that is meant for another cluster, before it has any effect."""
     cluster_id = request.headers.get(CLUSTER_ID_HEADER)
     is_node = credential.role in ("node", "scorer")
-    # Clients may omit the header. A node that omits it from a message runs release 0.2.0.
-    if cluster_id is None and not (is_node and request.method != "GET"):
+    if cluster_id is None:
+        if is_node and request.method != "GET":
+            raise ForeignClusterError(f"a node's message needs the header {CLUSTER_ID_HEADER}")
         return
     if is_node:
         node.identity.record_peer(credential.subject, cluster_id)

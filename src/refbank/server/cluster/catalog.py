@@ -97,7 +97,7 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     position: Position
     after_revision: int
     records: dict[str, Record]
-    seal: Seal | None = None  # None from a node of release 0.2.0
+    seal: Seal | None = None  # None in a file of release 0.2.0
 
 
 class Catalog:

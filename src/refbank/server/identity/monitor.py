@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 
 from refbank.errors import ForeignClusterError
-from refbank.protocol.identity import ClusterIdentity, encode_identity, format_cluster_id
+from refbank.protocol.identity import ClusterIdentity, encode_identity
 from refbank.protocol.messages import Problem
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
@@ -40,7 +40,7 @@ class IdentityMonitor:
         self._is_provisional = load_label(config).is_provisional
         self._saved_label = read_label(config.data_directory)
         self._is_cache_only = is_cache_only(config)
-        self._foreign_nodes: dict[str, tuple[str | None, float]] = {}
+        self._foreign_nodes: dict[str, tuple[str, float]] = {}
         self.is_superseded = False  # Another cluster prevails; the node must restart into the gate.
 
     def get_identity(self) -> ClusterIdentity:
@@ -61,17 +61,16 @@ class IdentityMonitor:
             epoch=self._catalog.position[0],
         )
 
-    def record_peer(self, node_id: str, cluster_id: str | None) -> None:
+    def record_peer(self, node_id: str, cluster_id: str) -> None:
         """Remember for the status that a member has called from another cluster."""
-        if node_id in self._catalog.members and not self._identity.includes_state(cluster_id):
+        if node_id in self._catalog.members and cluster_id != self._identity.cluster_id:
             self._foreign_nodes[node_id] = (cluster_id, time.monotonic())
 
-    def check_caller(self, cluster_id: str | None) -> None:
-        """`cluster_id` is None for a node of release 0.2.0."""
-        if not self._identity.includes_state(cluster_id):
+    def check_caller(self, cluster_id: str) -> None:
+        if cluster_id != self._identity.cluster_id:
             raise ForeignClusterError(
                 f"node {self._config.node_id} belongs to cluster_id={self._identity.cluster_id}, "
-                f"but the request is for {format_cluster_id(cluster_id)}"
+                f"but the request is for cluster_id={cluster_id}"
             )
 
     def list_problems(self) -> Iterator[Problem]:
@@ -79,10 +78,9 @@ class IdentityMonitor:
             member = self._catalog.members.get(node_id)
             is_recent = time.monotonic() - called_at < _PROBLEM_LIFETIME_SECONDS
             if is_recent and member is not None and self._peers.get_state(member) is None:
-                advice = "restart it" if cluster_id else "upgrade it, or restart it"
                 message = (
-                    f"its disk belongs to {format_cluster_id(cluster_id)}, not to cluster_id="
-                    f"{self._identity.cluster_id}; {advice} with an empty data directory"
+                    f"its disk belongs to cluster_id={cluster_id}, not to cluster_id="
+                    f"{self._identity.cluster_id}; restart it with an empty data directory"
                 )
                 yield Problem("foreign_node", node_id, message)
 

@@ -11,7 +11,6 @@ from refbank.protocol.identity import (
     CLUSTER_ID_HEADER,
     ClusterIdentity,
     format_cluster,
-    get_cluster_id,
 )
 from refbank.protocol.messages import Member
 from refbank.protocol.node_tokens import Audience
@@ -30,10 +29,10 @@ _SITE_SAMPLE_SIZE = 8  # of each poll, so that a large site's traffic grows line
 
 class _OwnClusterGuard:
     def __init__(self, identity: ClusterIdentity) -> None:
-        self._identity, self.cluster_id = identity, identity.cluster_id
+        self.cluster_id = identity.cluster_id
 
-    def check_node(self, url: str, observed: ClusterIdentity | None) -> None:
-        if not self._identity.includes_state(get_cluster_id(observed)):
+    def check_node(self, url: str, observed: ClusterIdentity) -> None:
+        if observed.cluster_id != self.cluster_id:
             raise ForeignNodeError(
                 f"{url} belongs to {format_cluster(observed)}, not to cluster_id={self.cluster_id}"
             )

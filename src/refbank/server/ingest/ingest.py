@@ -313,7 +313,7 @@ class Ingest:
     ) -> tuple[ContributionRecord | None, HeldEntry | None, TransactionResult]:
         """Return the ledger's record and the review entry, from a quorum. At least one exists.
 
-        Both do if a node without screening has acknowledged a resend. The ledger then prevails.
+        Both can after a recovery from an old store. The ledger then prevails.
         """
         entry_key = keys.format_contribution_key(self._name, contribution_id)
         retraction_key = keys.format_retraction_key(self._name, contribution_id)

@@ -45,7 +45,7 @@ class Reviews:
     async def list_held_contributions(self) -> list[HeldContribution]:
         """Also end the review of each upload that the ledger has.
 
-        A recovery from an old store, or a node without screening, leaves such a record.
+        A recovery from an old store leaves such a record.
         """
         prefixes = [keys.format_held_prefix(self._name), keys.format_entry_prefix(self._name)]
         snapshot, history = await self._ingest.read_ledger(prefixes), self._archive.store.history

@@ -43,7 +43,8 @@ def invalidate_covers(
     properties = database.read_properties()
     checked_version, newest_version = properties.checked_version, properties.newest_version
     # After a restore, a vector ID of the lost versions may name another vector.
-    is_lost = classify_cluster(properties.cluster, cluster) != "same" or (
+    is_restored = cluster is not None and classify_cluster(properties.cluster, cluster) != "same"
+    is_lost = is_restored or (
         newest_version is not None and (head is None or not bank.has_version(*newest_version))
     )
     removed_ids = np.empty(0, np.int64)

@@ -2,7 +2,6 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
@@ -12,6 +11,7 @@ from refbank import errors
 from refbank.deployment.topology import choose_listen_host
 from refbank.system.sockets import create_listener
 from refbank.testing import LocalCluster, NodeSpec
+from refbank.testing.waiting import wait_until
 
 
 def list_processes(directory):
@@ -22,13 +22,6 @@ def list_processes(directory):
         if f"{directory}/nodes/" in " ".join(process.info["cmdline"] or [])
     ]
     return {*processes, *(child for process in processes for child in process.children())}
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])

@@ -23,6 +23,7 @@ from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import replace_content
 from refbank.testing.faults.identity_faults import hash_directory, reinstall_storage_nodes
+from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -39,10 +40,6 @@ def run_command(*arguments):
 def run_on_cluster(cluster, *arguments):
     result = run_command(*arguments, "--config", cluster.client_config_path)
     assert result.returncode == 0, result.stderr
-
-
-def wait_until(condition):
-    audit.wait_until_resolved("the test", lambda: [] if condition() else ["the condition is false"])
 
 
 def wait_for_log(cluster, index, text):

@@ -7,7 +7,6 @@ import shutil
 import socket
 import subprocess
 import sys
-import time
 import urllib.request
 from urllib.parse import urlsplit
 
@@ -18,20 +17,13 @@ from refbank import Client
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.server.archive.entry_copies import read_all_copies
-from refbank.testing import LocalCluster, NodeSpec
+from refbank.testing import LocalCluster, NodeSpec, waiting
 
 pytestmark = pytest.mark.timeout(900)
 
 TIMEOUT_SECONDS = 240
 LIMIT = {"timeout_seconds": TIMEOUT_SECONDS}
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "the condition never held"
-        time.sleep(0.1)
-    return result
+wait_until = functools.partial(waiting.wait_until, timeout_seconds=TIMEOUT_SECONDS)
 
 
 def run_command(*arguments, expected_error=None):

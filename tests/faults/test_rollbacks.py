@@ -1,6 +1,7 @@
 """Snapshots of all nodes, and retractions that a restore or a recovery loses."""
 
 import contextlib
+import functools
 import json
 import shutil
 import subprocess
@@ -19,19 +20,13 @@ from refbank.protocol.withdrawals import RowSelection
 from refbank.server.config import read_node_config
 from refbank.station import head_tracker
 from refbank.station.head_tracker import add_head
-from refbank.testing import LocalCluster
+from refbank.testing import LocalCluster, waiting
 
 pytestmark = pytest.mark.timeout(600)
 
 RNG = np.random.default_rng(1)
 DEFECT = RNG.normal(size=(1, 8)) + 5
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline, "the condition is false after 120 s"
-        time.sleep(0.05)
+wait_until = functools.partial(waiting.wait_until, timeout_seconds=120)
 
 
 def list_sockets(directory, names):
@@ -194,7 +189,12 @@ def test_pending_contribution_is_published_only_by_the_recovery(factory):
     for item in (head, future, head):
         assert factory.admin.check_signed_head("panel", item).outcome == "lost"
     version = factory.admin.get_manifest("panel").version
-    time.sleep(3)
+    factory.admin.create_part_type("control", 8)
+    for sequence in (1, 2):  # Later uploads are merged, so the pending one has had its turn.
+        control_receipt = factory.admin.submit_contribution(
+            "control", np.full((1, 8), sequence), station_id="s", sequence=sequence
+        )
+        factory.admin.wait_until_published(control_receipt)
     assert factory.admin.get_manifest("panel").version == version <= lost_version
     factory.recover_cluster()
     factory.admin.wait_until_published(receipt)

@@ -1,6 +1,7 @@
 """Rejoining, membership commands and disaster recovery on complete node processes."""
 
 import contextlib
+import functools
 import json
 import os
 import resource
@@ -8,7 +9,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 
 import numpy as np
 import psutil
@@ -18,7 +18,7 @@ from refbank import Client
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
-from refbank.testing import LocalCluster
+from refbank.testing import LocalCluster, waiting
 
 REJOIN_STEPS = (
     "rejoin-after-verdict",
@@ -30,13 +30,7 @@ REJOIN_STEPS = (
     "rejoin-after-promotion",
 )
 TIMEOUT_SECONDS = 240
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, "the condition never held"
-        time.sleep(0.2)
+wait_until = functools.partial(waiting.wait_until, timeout_seconds=TIMEOUT_SECONDS)
 
 
 def wait_until_admitted(client):

@@ -1,7 +1,6 @@
 """The main flow on real node processes, for both metadata stores."""
 
 import asyncio
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +10,7 @@ import pytest
 from refbank import errors
 from refbank.protocol.messages import PartTypeSettings
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 DIMENSION = 24
 
@@ -24,13 +24,6 @@ def create_vectors(seed, count=200):
 def compute_nearest(patches, bank, rank=0):
     differences = patches[:, None].astype(np.float64) - bank[None]
     return np.sort(np.linalg.norm(differences, axis=2))[:, rank]
-
-
-def wait_until(condition, timeout_seconds=120):
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        assert time.monotonic() < deadline, "the condition never held"
-        time.sleep(0.2)
 
 
 def publish_vectors(client, name, seed):

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import os
 import signal
-import time
 
 import numpy as np
 import pytest
@@ -15,6 +14,7 @@ from refbank.banks.verify import verify_version
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.storage.blobs import MissingBlobError
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -64,8 +64,7 @@ class Bank:
         assert result.version == manifest.version
         np.testing.assert_allclose(result.distances, expected.min(axis=1), rtol=1e-6)
         store = self.open_store(node_index)
-        while not set(manifest.list_blobs()) <= set(store.blobs.list_digests()):
-            time.sleep(0.1)
+        wait_until(lambda: set(manifest.list_blobs()) <= set(store.blobs.list_digests()))
         assert verify_version(store, manifest, 1).passed
 
 
@@ -89,8 +88,7 @@ def run_to_failpoint(bank, directory, name, action):
     """Return the ID of the process that reached the failpoint."""
     (directory / f"{name}.{action}").touch()
     bank.publish_until_due()
-    while not (paths := list(directory.glob(f"{name}.*.triggered"))):
-        time.sleep(0.1)
+    paths = wait_until(lambda: list(directory.glob(f"{name}.*.triggered")))
     return int(paths[0].name.split(".")[1])
 
 
@@ -99,8 +97,7 @@ def wait_until_prepared(bank):
         lines = bank.cluster.get_log_path(index).read_text().splitlines()
         return any("prepared a compaction" in line and bank.name in line for line in lines)
 
-    while not any(map(is_logged, range(3))):
-        time.sleep(0.1)
+    wait_until(lambda: any(map(is_logged, range(3))))
 
 
 def test_versions_are_published_while_a_compaction_is_written(cluster, failpoint_directory):

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,6 +10,7 @@ import pytest
 from refbank.banks.compaction import needs_compaction
 from refbank.server.merging.compaction_space import DiskReservations, SpaceRequest
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 # Makes a node's processes see a nearly full disk while its data directory has this marker.
 SITE_MODULE = """
@@ -79,8 +79,7 @@ def test_versions_are_published_while_a_compaction_waits_for_space(tmp_path, ful
         first_bases = list_bases(publish_rows(1000))
         manifest = publish_rows(1000)  # With space, this merge would write new bases itself.
         assert list_bases(manifest) == first_bases and needs_compaction(manifest)
-        while not (problems := list_problems()):
-            time.sleep(0.2)
+        problems = wait_until(list_problems)
         assert problems[0].subject == "door"
         assert f"on node-{full_index}, the disk has 100 MB free" in problems[0].message
         assert list_bases(publish_rows(10)) == first_bases

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 import sys
-import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,6 +13,7 @@ from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE, Packer
 from refbank.server.cluster.catalog import FEATURE_LEVEL
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 
 @pytest.fixture
@@ -66,13 +66,6 @@ async def test_collection_deletes_duplicates_but_not_the_repair_of_a_lost_pack(n
         await publish_versions(node, [seed])
         await node.archive.collect_garbage()
     assert blob in node.blobs and not node.archive.has_lost_blobs
-
-
-def wait_until(is_done):
-    deadline = time.monotonic() + 180
-    while not is_done():
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
 
 
 def run_command(cluster, *arguments):

@@ -12,6 +12,7 @@ import pytest
 from refbank import Client
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -22,8 +23,7 @@ def create_noise(row_count, dimension, seed):
 
 def wait_until_stopped(failpoints):
     """Return the process that reaches an armed failpoint."""
-    while not (paths := list(failpoints.glob("*.triggered"))):
-        time.sleep(0.05)
+    paths = wait_until(lambda: list(failpoints.glob("*.triggered")))
     process = psutil.Process(int(paths[0].name.split(".")[1]))
     while process.status() != psutil.STATUS_STOPPED:
         time.sleep(0.01)

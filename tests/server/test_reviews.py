@@ -15,19 +15,13 @@ from refbank.protocol import transport
 from refbank.protocol.reviews import MAX_BATCH_ID_COUNT
 from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 SEEDS = itertools.count(100)
 
 
 def create_healthy_rows(row_count=100):
     return np.random.default_rng(next(SEEDS)).standard_normal((row_count, 16), np.float32)
-
-
-def wait_until(is_done):
-    deadline = time.monotonic() + 180
-    while not is_done():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
 
 
 class Bank:

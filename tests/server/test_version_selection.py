@@ -10,6 +10,7 @@ from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.version_selection import Candidate, select_version
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 PINNED, HEAD = Candidate(2, "pinned", True), Candidate(5, "head", True)
 DRAFT, OTHER_DRAFT = Candidate(6, "draft", False), Candidate(6, "other draft", False)
@@ -63,8 +64,7 @@ def test_staged_draft_is_not_served_before_its_commit(tmp_path, create_rows):
         with Client(cluster.endpoints[1:], cluster.admin_token) as replica_client:
             (tmp_path / "publish-after-staging.stop").touch()
             receipt = client.submit_contribution("p", rows[10:], station_id="s", sequence=2)
-            while not list(tmp_path.glob("*.triggered")):
-                time.sleep(0.05)
+            wait_until(lambda: list(tmp_path.glob("*.triggered")))
 
             # The only storage node has stopped between staging version 2 and committing it.
             result = replica_client.score_patches("p", rows)

@@ -6,6 +6,7 @@ import pytest
 
 from refbank import Station
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 
 class Line:
@@ -78,12 +79,7 @@ class Line:
         subject = f"{self.part_type}/{station_id}"
         return [p.kind for p in self.client.get_status().problems if p.subject == subject]
 
-    @staticmethod
-    def wait_until(condition):
-        deadline = time.monotonic() + 120
-        while not condition():
-            assert time.monotonic() < deadline, "the condition is false after 120 s"
-            time.sleep(0.05)
+    wait_until = staticmethod(wait_until)
 
     def get_head(self):
         return self.client.get_manifest(self.part_type)

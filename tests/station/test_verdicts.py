@@ -1,7 +1,6 @@
 """Calibration, verdicts and version order."""
 
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -11,13 +10,11 @@ from refbank import errors
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.calibration.threshold_rule import compute_threshold_rank
 from refbank.station.part_type_client import PartTypeClient
+from refbank.testing.waiting import wait_until
 
 
 def wait_until_calibrated(station, version):
-    deadline = time.monotonic() + 120
-    while station.get_state().calibration.version < version:
-        assert time.monotonic() < deadline, f"no calibration on version={version}"
-        time.sleep(0.05)
+    wait_until(lambda: station.get_state().calibration.version >= version)
     return station.get_state().calibration
 
 

@@ -263,7 +263,7 @@ def test_station_neither_scores_nor_resends_across_ids(line, scoring):
         with line.open_station(directory_name="new") as successor:  # on the same client
             prepare_station(line, successor)
             with pytest.raises(errors.NotFoundError, match="now belongs"):
-                station._send_report("a1")
+                station._components._send_report("a1")
             assert station.inspect_part(part, timeout_seconds=2).distances is None
         assert max(record.version or 0 for record in station.list_verdicts(limit=9999)) < version
     with pytest.raises(errors.NotFoundError, match="new state_directory"):

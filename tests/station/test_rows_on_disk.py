@@ -166,7 +166,7 @@ def test_closed_station_frees_its_rows_without_a_collection(bank_line):
             station.wait_until_ready()
             station.calibrate_threshold(bank_line.sample_parts(19), 0.05)
             station.inspect_part(np.zeros((20, 8), np.float32))
-            index = station._paths.replica._subscriber.current.shards[0].index
+            index = station._components.paths.replica._subscriber.current.shards[0].index
             rows = weakref.ref(index._get_segments()[0].vectors.base)
             del index
         bank_line.wait_until(lambda: rows() is None)

@@ -59,7 +59,7 @@ def open_with_approved_defect(line, **options):
 
 
 def wait_for_notice(line, station, version):
-    line.wait_until(lambda: version in station._paths.replica._record.retraction_times)
+    line.wait_until(lambda: version in station._components.paths.replica._record.retraction_times)
 
 
 @pytest.mark.parametrize(
@@ -97,7 +97,7 @@ def test_time_limit_outlasts_a_restart(line, downloads, suspend):
         wait_for_notice(line, station, version := line.retract_contribution(receipt))
     suspend.seconds += 900
     with line.open_station(scoring="local") as station:
-        assert station._paths.get_status().required_version == version
+        assert station._components.paths.get_status().required_version == version
 
 
 def test_stuck_replica_is_a_problem_without_any_retraction(line, downloads):

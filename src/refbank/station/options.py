@@ -3,34 +3,61 @@
 from __future__ import annotations
 
 import math
+from dataclasses import dataclass
 
 from refbank.errors import InvalidInputError
+from refbank.station.replica.status import ScoringMode
 from refbank.system.cores import count_available_cores
 
 _MAX_DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 1024
+_LIMIT_NAMES = (
+    "replica_memory_bytes",
+    "disk_budget_bytes",
+    "upload_vectors_per_hour",
+    "retention_seconds",
+    "min_patch_count",
+    "max_seconds_since_confirmation",
+)
 
 
-def check_limits(**limits: float | None) -> None:
-    for name, value in limits.items():
-        if value is not None and not 1 <= value < math.inf:
-            raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
+@dataclass(frozen=True, kw_only=True)
+class StationOptions:
+    """`Station` describes them, and has their defaults."""
 
+    part_type: str
+    station_id: str
+    extractor_id: str | None
+    scoring: ScoringMode
+    thread_count: int
+    replica_memory_bytes: int | None
+    disk_budget_bytes: int
+    audit_budget_bytes: int
+    upload_vectors_per_hour: int
+    retention_seconds: float
+    min_patch_count: int | None
+    max_threshold_increase: float
+    max_seconds_since_confirmation: float | None
+    trust_stored_version: bool
+    adopt_cluster_id: str | None
 
-def check_inspection_options(
-    scoring: object, max_threshold_increase: float, trust_stored_version: object
-) -> None:
-    if not 0 <= max_threshold_increase <= 1:
-        raise InvalidInputError(
-            f"max_threshold_increase={max_threshold_increase}; expected a share from 0 to 1, "
-            "such as 0.05 for 5%"
-        )
-    if not isinstance(trust_stored_version, bool):  # The text "false" would be true.
-        raise InvalidInputError(
-            f"trust_stored_version={trust_stored_version!r}; expected True or False"
-        )
-    if scoring not in ("auto", "local", "cluster"):
-        raise InvalidInputError(f"scoring={scoring!r}; expected 'auto', 'local' or 'cluster'")
+    def __post_init__(self) -> None:
+        for name in _LIMIT_NAMES:
+            if (value := getattr(self, name)) is not None and not 1 <= value < math.inf:
+                raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")
+        if not 0 <= self.max_threshold_increase <= 1:
+            raise InvalidInputError(
+                f"max_threshold_increase={self.max_threshold_increase}; expected a share from 0 to "
+                "1, such as 0.05 for 5%"
+            )
+        if not isinstance(self.trust_stored_version, bool):  # The text "false" would be true.
+            raise InvalidInputError(
+                f"trust_stored_version={self.trust_stored_version!r}; expected True or False"
+            )
+        if self.scoring not in ("auto", "local", "cluster"):
+            raise InvalidInputError(
+                f"scoring={self.scoring!r}; expected 'auto', 'local' or 'cluster'"
+            )
 
 
 def resolve_thread_count(thread_count: int | None) -> int:

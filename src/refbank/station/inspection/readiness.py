@@ -16,8 +16,7 @@ from refbank.station.replica.status import ReplicaStatus, ScoringMode
 
 _POLL_SECONDS = 0.25
 _PROBE_TIMEOUT_SECONDS = 5.0
-# "auto" then accepts the cluster, which may be of a release without replicas.
-_MAX_REPLICA_ERROR_SECONDS = 5.0
+_MAX_REPLICA_ERROR_SECONDS = 5.0  # "auto" then accepts the cluster.
 
 
 def _should_wait_for_replica(

@@ -1,0 +1,240 @@
+"""Assembles the components of a Station on its state directory, and starts their threads."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import functools
+import logging
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from refbank.client.sync_client import Client
+from refbank.errors import (
+    AuthenticationError,
+    ConflictError,
+    ForeignClusterError,
+    UnavailableError,
+)
+from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.stations import ReceivedReport
+from refbank.station.audit.trail import AuditTrail
+from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
+from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.approvals import Approvals
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
+from refbank.station.floor import VersionFloor
+from refbank.station.head_tracker import HeadTracker
+from refbank.station.inspection.inspector import Inspector
+from refbank.station.inspection.known_defects import KnownDefects
+from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
+from refbank.station.inspection.outcome_window import OutcomeWindow
+from refbank.station.inspection.part_monitor import PartMonitor
+from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
+from refbank.station.options import (
+    StationOptions,
+)
+from refbank.station.part_type_binding import PartTypeBinding
+from refbank.station.part_type_client import PartTypeClient
+from refbank.station.replica.replica import StationReplica
+from refbank.station.replica.source import ClientSource
+from refbank.station.reports import ReportSender
+from refbank.station.state_directory import open_state_directory
+from refbank.station.state_reader import StateReader
+
+_RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
+
+logger = logging.getLogger(__name__)
+
+
+class Components:
+    def __init__(
+        self, client: Client, directory: Path, options: StationOptions, clock: Callable[[], float]
+    ) -> None:
+        self.directory, self.options, self.is_closed = directory, options, False
+        part_type, station_id = options.part_type, options.station_id
+        limits = SyncLimits(
+            thread_count=options.thread_count,
+            upload_vectors_per_hour=options.upload_vectors_per_hour,
+            retention_seconds=options.retention_seconds,
+            max_retained_bytes=int(_RETAINED_DISK_SHARE * options.disk_budget_bytes),
+        )
+        self.outcomes = OutcomeWindow()
+        with contextlib.ExitStack() as stack:
+            self.database = stack.enter_context(
+                open_state_directory(directory, part_type, station_id, options.extractor_id)
+            )
+            self.audit = AuditTrail(directory, part_type, options.audit_budget_bytes)
+            stack.callback(self.audit.close)
+            self.reference_set = ReferenceSet(self.database, options.disk_budget_bytes)
+            properties = self.database.read_properties()
+            self._floor = VersionFloor(directory / "floor")
+            cluster_scorer = ClusterScorer(client, part_type, self._floor)
+            type_binding = PartTypeBinding(self.database, client)
+            self.bank = PartTypeClient(
+                client,
+                part_type,
+                type_binding,
+                options.extractor_id,
+                cluster_scorer,
+                DEFAULT_TIMEOUT_SECONDS,
+            )
+            self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
+            self._heads = HeadTracker(directory, client, part_type, station_id, self.binding)
+            self.paths = self._open_paths(cluster_scorer)
+            stack.callback(self.paths.close)
+            self.bank = dataclasses.replace(self.bank, scorer=self.paths)
+            self.synchronizer = Synchronizer(
+                self.database, self.reference_set, self.binding, self._heads, limits, clock
+            )
+            self.opening_check = OpeningCheck(
+                self.bank,
+                self.binding,
+                self._floor,
+                self.paths,
+                trust_stored_version=options.trust_stored_version,
+            )
+            self._connect_to_cluster()
+            self.opening_check.start()
+            stack.callback(self.opening_check.close)
+            self._heads.start()
+            stack.callback(self._heads.close)
+            self.reports = ReportSender(self._send_report)
+            self.calibrator = Calibrator(
+                directory, self.bank, options.max_threshold_increase, self.reports.request_report
+            )
+            stack.callback(self.calibrator.close)
+            self.monitor = PartMonitor(directory, self.calibrator, self.reports.request_report)
+            self.approvals = Approvals(
+                self.database,
+                self.reference_set,
+                options.min_patch_count,
+                self.reports.request_report,
+            )
+            self.known_defects = KnownDefects(directory, self.reports.request_report)
+            self.state_reader = StateReader(
+                station_id=station_id,
+                audit=self.audit,
+                bank=self.bank,
+                binding=self.binding,
+                calibrator=self.calibrator,
+                database=self.database,
+                floor=self._floor,
+                known_defects=self.known_defects,
+                monitor=self.monitor,
+                outcomes=self.outcomes,
+                paths=self.paths,
+                reference_set=self.reference_set,
+                reports=self.reports,
+                synchronizer=self.synchronizer,
+            )
+            self.reports.start()
+            stack.callback(self.reports.close)
+            self.inspector = Inspector(
+                bank=self.bank,
+                paths=self.paths,
+                floor=self._floor,
+                binding=self.binding,
+                opening_check=self.opening_check,
+                heads=self._heads,
+                calibrator=self.calibrator,
+                known_defects=self.known_defects,
+                min_patch_count=options.min_patch_count,
+                request_report=self.reports.request_report,
+                max_seconds_since_confirmation=options.max_seconds_since_confirmation,
+            )
+            if self.paths.replica is not None:
+                self.paths.replica.start(self.inspector)
+                stack.callback(self.paths.close)  # First, which ends every wait for a version.
+            self._resources = stack.pop_all()
+
+    def _open_paths(self, scorer: ClusterScorer) -> ScoringPaths:
+        client, part_type, replica = self.bank.client, self.options.part_type, None
+        mode, reason = self.options.scoring, "scoring='cluster'"
+        try:
+            if mode != "cluster":
+                client.check_replica_right(part_type)
+                replica = StationReplica(
+                    self.directory / "replica",
+                    part_type,
+                    functools.partial(ClientSource, self.bank, self._heads.observe_head),
+                    self.binding,
+                    self.options.thread_count,
+                    self.options.replica_memory_bytes,
+                )
+        except (AuthenticationError, OSError) as error:
+            if mode == "local":
+                raise
+            shutil.rmtree(self.directory / "replica", ignore_errors=True)
+            mode, reason = "cluster", str(error)
+            logger.warning("without a replica, an outage stops this station: %s", error)
+        return ScoringPaths(mode, reason, self._floor, scorer, replica)
+
+    def _check_or_adopt_cluster(self) -> None:
+        try:
+            self.binding.check_cluster(OPEN_TIMEOUT_SECONDS)
+        except ForeignClusterError:
+            observed = self.bank.client.get_cluster_identity()
+            if observed is None or observed.cluster_id != self.options.adopt_cluster_id:
+                raise
+            # Version numbers start again. Storing the identity also syncs both deletions.
+            (self.directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
+            self._floor.delete_floor()
+            self.bank.part_type_binding.unbind_part_type()
+            self.binding.store_identity(observed)
+
+    def _connect_to_cluster(self) -> None:
+        """A foreign cluster is no error here, since its restore may still be in progress."""
+        try:
+            self._check_or_adopt_cluster()
+            self._fetch_dimension(OPEN_TIMEOUT_SECONDS)
+            self.opening_check.read_head()
+        except ForeignClusterError as error:
+            logger.error("%s", error)
+            self.synchronizer.last_error = error
+            return
+        except UnavailableError as error:
+            logger.info("the station opens without the cluster's head: %s", error)
+            self.opening_check.record_failure(error)
+        self.paths.cluster_scorer.raise_client_floor()
+        if self.paths.mode != "local":
+            self.bank.client.prepare_scoring(self.options.part_type)
+
+    def _fetch_dimension(self, timeout_seconds: float) -> int:
+        part_type = self.bank.part_type_binding.fetch_part_type(timeout_seconds)
+        return self._adopt_dimension(part_type.dimension)
+
+    def _adopt_dimension(self, dimension: int) -> int:
+        with self.database.update_properties() as properties:
+            if properties.dimension not in (None, dimension):
+                raise ConflictError(
+                    f"state_directory holds patches of dimension {properties.dimension}, but "
+                    f"part_type={self.options.part_type!r} has dimension {dimension}"
+                )
+            properties.dimension = dimension
+        return dimension
+
+    def get_dimension(self, timeout_seconds: float) -> int:
+        """A usable replica makes the cluster unnecessary."""
+        replica = self.paths.replica
+        if replica and self.paths.has_usable_replica() and (scorer := replica.get_scorer()):
+            return self._adopt_dimension(scorer.part_type.dimension)
+        self.binding.check_cluster(timeout_seconds)
+        return self._fetch_dimension(timeout_seconds)
+
+    def get_sync_bank(self, timeout_seconds: float) -> PartTypeClient:
+        scorer = SyncScorer(self.paths, self.bank.client, self.options.part_type)
+        return dataclasses.replace(self.bank, scorer=scorer, timeout_seconds=timeout_seconds)
+
+    def _send_report(self, session_id: str) -> ReceivedReport:
+        return self.state_reader.send_report(session_id, self.is_closed)
+
+    def mark_closed(self) -> None:
+        self.is_closed = True
+        if self.paths.replica is not None:  # Otherwise the cluster takes it to be cut off.
+            self.reports.request_report()
+
+    def close(self) -> None:
+        self._resources.close()

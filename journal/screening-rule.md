@@ -100,6 +100,21 @@ trials would have passed without screening: two syncs are too few to hurt a larg
   trials misses the target: 80 rows of matched noise entered the 2,000-row tile bank, since the rule
   now finds only part of such rows there, and missed defects rose by 5.1 points.
 
+## Features with a heavy tail
+
+Raw 16 x 16 pixel blocks of the tutorial's plates have edges in a few percent of the rows, at 5 to 6
+times the usual distance. The usual measures are 90% quantiles, which do not see them, so 3 of 4 healthy
+uploads of 8 images were held.
+
+| A far row must also exceed 1.5 times the accepted rows' 97.5% quantile | Healthy held | Newly passed |
+| --- | --- | --- |
+| In the far test and the noise test | 0 of 4 | Matched noise on `clustered` and `diffuse`, and small uploads beyond the limit |
+| In the far test, counting only accepted rows with a large norm | 0 of 4 | Pixels at gain 2 in 3 of 4 trials, and at gain 3 in 1 |
+
+Neither was adopted: a hold is visible and costs a review, and a passed fault is silent. In those
+trials, with one and four accepted stations, the unchanged rule passes every upload at gain 0.3, and
+`clustered` at gain 2 against one station.
+
 ## Cumulative influence
 
 Each station has one sum in the metadata store, changed by compare-and-set, so concurrent uploads

@@ -31,10 +31,22 @@ the stained exposures score 36 to 44 and clean tiles up to 43, so no rule on sco
 **Few parts.** On 9 and 19 Gumbel scores, the plain rule sets aside 3.3% and 1.5% of clean parts,
 against 0.8% on 99. The limit is therefore widened by 8 (1/n - 1/99).
 
-**What it costs.** On the `clustered` mixture with a bank of 100,000 rows, 3 to 10 of 99 normal parts
-have a patch from a component that the bank lacks. They are set aside, under the 90% rule too, and
-such parts then fail. Nothing tells them from defects, and keeping them would put the threshold at 4.2
-where the median defect scores 2.4. `expected_reject_rate` states that cost.
+**What it costs.** On a young `clustered` bank, good parts have a patch from a component that the
+bank lacks. Ranges over the seeds 71 to 74, with every approved patch in the bank, 99 calibration
+parts, 300 good parts and 100 with five defective patches:
+
+| Approved parts | Set aside | Rejected, detected, % | The same with `exclude_outliers=False` |
+| --- | --- | --- | --- |
+| 60 | 0 | 0.3 to 4.3; **0 to 1** | The same |
+| 125 | 3 to 10 | 3.7 to 13; 37 to 55 | 0.3 to 1.3; **0 to 3** |
+| 250 | 0 to 5 | 2 to 6; 61 to 68 | 0 to 2.7; 35 to 61 |
+| 500 | 0 to 1 | 0.7 to 3.7; 63 to 69 | 0.3 to 1.3; 36 to 64 |
+
+Such parts score 4.2, above nearly every defect, so a threshold that passes them passes the defects
+too. The rule stays, and `expected_reject_rate` states its cost. What was wrong was the advice: the
+log and the manual offered `exclude_outliers=False` as the remedy. They now advise approving more
+parts, and the log names both thresholds. In the first row, too many parts score high for any to stand
+out; only known defects reveal that.
 
 **The indices are fixed** at the explicit calibration. Finding them on each version would need every
 score, where a recalibration rescores under a tenth of the patches, and would break the lower bound

@@ -57,7 +57,7 @@ def station(line):
         yield station
 
 
-def test_outliers_stay_aside_across_versions_and_restarts(line, station):
+def test_outliers_stay_aside_across_versions_and_restarts(line, station, caplog):
     parts, defect = sample_parts(line, 99), create_stained_part(line, 0.5)
     parts[7], parts[40] = create_stained_part(line), create_blank_part(line)
     calibration = station.calibrate_threshold(parts)
@@ -74,7 +74,9 @@ def test_outliers_stay_aside_across_versions_and_restarts(line, station):
         assert verdict.threshold <= calibration.uncapped_threshold == pytest.approx(expected)
         assert calibration.outlier_indices == [7, 40]
 
+        caplog.clear()
         calibration = reopened.calibrate_threshold(parts, exclude_outliers=False)
+        assert f"to {calibration.threshold:.4g}, and defects that score in between" in caplog.text
         assert (calibration.outlier_indices, calibration.expected_reject_rate) == ([], 0.01)
         assert [reopened.inspect_part(p).outcome for p in (defect, parts[40])] == ["pass"] * 2
 

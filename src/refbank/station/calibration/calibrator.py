@@ -159,7 +159,7 @@ class Calibrator:
         if has_new_outliers and calibration.outlier_indices:
             logger.warning(
                 "the calibration parts %s are outliers, and were set aside. If they are normal, "
-                "expect a reject rate of %.1f%%, or pass exclude_outliers=False",
+                "expect a reject rate of %.1f%% until more parts are approved",
                 calibration.outlier_indices,
                 100 * (calibration.expected_reject_rate or 0.0),
             )

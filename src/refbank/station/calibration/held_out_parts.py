@@ -28,7 +28,7 @@ from refbank.vectors import Vectors, convert_to_rows
 _FIRST_ROUND_PATCH_COUNT = 200
 _SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
 _SAMPLE_PATCHES_PER_PART = 4
-_MAX_STORED_EXCESS = 0.02
+_NEGLIGIBLE_EXCESS = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -150,18 +150,20 @@ class HeldOutParts:
 
     def _find_outliers(self) -> list[int]:
         """All bounds must be exact. A blank frame scores low, and would distort the quantiles."""
-        if not self._exclude_outliers:
-            return []
         is_outlier, scores = self._is_unlike.copy(), np.maximum.reduceat(self._bounds, self._starts)
         is_outlier[~self._is_unlike] = find_high_scores(scores[~self._is_unlike])
         indices: list[int] = np.flatnonzero(is_outlier).tolist()
-        if self._is_stored:  # An upgrade keeps a threshold that its outliers hardly raise.
-            count, rate = len(scores), self._false_reject_rate
-            stored = np.sort(scores)[-compute_threshold_rank(count, rate)]
-            new = np.sort(scores[~is_outlier])[-compute_threshold_rank(count, rate, len(indices))]
-            if stored <= (1 + _MAX_STORED_EXCESS) * new:
-                return []
-        return indices
+        count, rate = len(scores), self._false_reject_rate
+        inclusive = np.sort(scores)[-compute_threshold_rank(count, rate)]
+        exclusive = np.sort(scores[~is_outlier])[-compute_threshold_rank(count, rate, len(indices))]
+        if is_raised := inclusive > (1 + _NEGLIGIBLE_EXCESS) * exclusive:
+            logger.warning(
+                "with exclude_outliers=False, the calibration parts %s raise the threshold from "
+                "%.4g to %.4g, and defects that score in between pass",
+                *(indices, exclusive, inclusive),
+            )
+        # An upgrade keeps a threshold that its outliers hardly raise.
+        return indices if self._exclude_outliers and (is_raised or not self._is_stored) else []
 
     def compute_calibration(self, bank: PartTypeClient, stopping: threading.Event) -> Calibration:
         """Calibrate on the version that a live part would be scored on now."""

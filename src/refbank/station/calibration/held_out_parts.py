@@ -156,7 +156,8 @@ class HeldOutParts:
         count, rate = len(scores), self._false_reject_rate
         inclusive = np.sort(scores)[-compute_threshold_rank(count, rate)]
         exclusive = np.sort(scores[~is_outlier])[-compute_threshold_rank(count, rate, len(indices))]
-        if is_raised := inclusive > (1 + _NEGLIGIBLE_EXCESS) * exclusive:
+        is_raised = inclusive > (1 + _NEGLIGIBLE_EXCESS) * exclusive
+        if is_raised and not self._exclude_outliers:
             logger.warning(
                 "with exclude_outliers=False, the calibration parts %s raise the threshold from "
                 "%.4g to %.4g, and defects that score in between pass",

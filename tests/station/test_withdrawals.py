@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.withdrawals import RowSelection
 from refbank.station.contributions import delivery, reference_set
 from refbank.testing import LocalCluster
@@ -168,6 +169,25 @@ def test_held_upload_loses_the_batch_when_it_is_approved(line):
     version = line.client.wait_until_published(receipt)
     assert line.compute_distances(junk[0], version).min() > 1
     assert trace_patch(line, junk[1][0])[1].origin.part_id == "kept"
+
+
+def test_administrator_also_withdraws_the_batch_from_a_held_upload(line):
+    def submit_rows(rows, sequence):
+        indices, approval = tuple(range(len(rows))), Approval(batch_id=1, approved_at=1.0)
+        batch = ApprovalRows(approval=approval, row_indices=indices, patch_indices=indices)
+        origins = Origins(approvals=(batch,), sent_at=2.0)
+        return line.client.submit_contribution(
+            line.part_type, rows, station_id="s1", sequence=sequence, origins=origins
+        )
+
+    published, held = sample_defective_part(line), 255 * line.sample_patches(200, 1)
+    line.client.wait_until_published(submit_rows(published, 1))
+    with pytest.raises(errors.HeldForReviewError) as refusal:
+        submit_rows(held, 2)
+    vector_id, _ = trace_patch(line, published[7])
+    line.client.withdraw_approval(line.part_type, vector_id, reason="a scratch")
+    receipt = line.client.approve_contribution(line.part_type, refusal.value.contribution_id)
+    assert line.compute_distances(held, line.client.wait_until_published(receipt)).min() > 1
 
 
 def test_administrator_starts_from_any_row(line, cluster, monkeypatch):

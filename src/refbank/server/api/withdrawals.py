@@ -41,10 +41,8 @@ class WithdrawalApi:
         ]
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Withdrawals]:
-        node = self._node
-        archive = await node.archives.open_archive(request.match_info["part_type"])
-        ingest = node.create_ingest(archive)
-        return archive, Withdrawals(archive, ingest)
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        return archive, Withdrawals(archive, self._node.create_ingest(archive))
 
     async def _find_record(self, archive: Archive, vector_id: int) -> ContributionRecord:
         history = archive.store.history

@@ -227,9 +227,7 @@ class Ingest:
             snapshot = await self.read_ledger([*upload_keys, unmatched_key, retraction_key])
             refuse_after_rollback(snapshot.records, self._name)
             known = await self._find_known_uploads(snapshot, upload)
-            if (
-                unmatched_key in snapshot.records
-            ):  # Its vectors enter no version, so nothing holds it.
+            if unmatched_key in snapshot.records:  # Its vectors enter no version.
                 known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screen = self._screens.get_screen(archive)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import time
 from collections.abc import Iterable
@@ -27,6 +28,7 @@ from refbank.server.cluster import keys
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.tail import Tail, format_entry_keys
+from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
 # The search for a batch starts this long before its approval, in case the station's clock jumped.
@@ -75,7 +77,7 @@ class Withdrawals:
         approval = msgspec.convert(origin, Approval, from_attributes=True)
         age_seconds = max(origins.sent_at - (approval.approved_at or 0.0), 0.0)
         since = receipt.acknowledged_at - age_seconds - _CLOCK_MARGIN_SECONDS
-        snapshot = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
+        snapshot = await self._ingest.read_ledger(self._list_prefixes())
         rows = await self._archive.fetcher.read_locally(
             self._find_published_rows, receipt.station_id, since, approval
         )
@@ -83,6 +85,11 @@ class Withdrawals:
             if entry.receipt.station_id == receipt.station_id:
                 pending = await self._read_origins(entry.blob)
                 rows[entry.receipt.contribution_id] = pending.list_rows(approval) if pending else []
+        for held in held_uploads.decode_held_entries(snapshot.records, self._name):
+            if held.review.station_id == receipt.station_id:
+                with contextlib.suppress(MissingBlobError):  # It must not block the other rows.
+                    if pending := await self._read_origins(held.blob):
+                        rows[held.review.contribution_id] = pending.list_rows(approval)
         contributions = tuple(
             RowSelection(contribution_id=key, row_indices=tuple(indices))
             for key, indices in rows.items()

@@ -8,6 +8,7 @@ import pytest
 
 from refbank import Client, Station
 from refbank.errors import UnavailableError
+from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.scores import ScoreResult
 
 PART = np.zeros((1, 4), np.float32)
@@ -22,7 +23,8 @@ def open_station(tmp_path):
     def open_with_mock_client(head_version, *scored_versions):
         """Return the station and its client. `head_version` is None without a quorum."""
         client = Mock(Client)
-        client.get_cluster_identity.return_value = client.fetch_cluster_identity.return_value = None
+        client.get_cluster_identity.return_value = ClusterIdentity(cluster_id="a", created_at_ms=1)
+        client.fetch_cluster_identity = client.get_cluster_identity
         client.get_confirmation_time.return_value = None
         client.get_part_type.return_value = SimpleNamespace(dimension=4, part_type_id="p")
         client.send_station_report.side_effect = UnavailableError("no node takes reports")

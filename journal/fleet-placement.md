@@ -93,3 +93,32 @@ One bank then had a single replica for 70 s. My explanation: the plan depends on
 other nodes remembered what the restarted node had held, but that node did not, so each side waited
 for the other. A node now saves its last state. Restarting 7 local nodes with tight memory copied 3 of
 18 replicas and took 62 s without that file, and copied none and took 33 s with it.
+
+## With rows on disk, each finished load changed the plan
+
+Once nodes could exceed their budgets, a simulation needed 56 loads to add 13 replicas. I suspected the
+utilization threshold, but the larger cause was that the plan was recomputed from the hash order. A new holder changed which
+replicas kept their memory, the freed room attracted another bank, and a node's arrival changed the
+overcommit factor of all nodes. A load in progress counted for nothing. Now:
+
+- A bank stays where it is loaded, loading, staged, or stored on a restarted node's disk. The fullest holder drops a surplus replica.
+- A missing replica goes to the first node in hash order with room in its budget, and otherwise to the emptiest. That replaces the
+  cluster-wide factor.
+- An idle bank moves only to a node that stays clearly emptier, with at most 4 loads pending.
+- The threshold is 0.25, half of what a node holds. A surplus replica no longer waits for those that are added for load.
+
+`experiments/placement_convergence.py` gives these means of five sets of names, as loads (replicas gained), before and after.
+Its nodes plan on states that are up to 2 s old.
+
+| Nodes | 1,440 parts/s arrive | A node is lost | A node joins | Most banks on a node |
+| --- | --- | --- | --- | --- |
+| 16 of 4 cores | 18 (15); 15 (14) | 22 (12); 7 (6) | 28 (0); 5 (3) | 6.6; 5.6 |
+| 12 of 5 | 19 (16); 13 (11) | 7 (7); 8 (8) | 73 (3); 7 (2) | 8.2; 7.0 |
+| 8 of 8 | 7 (7); 9 (8) | 8 (8); 7 (7) | 32 (2); 8 (1) | 11.0; 10.2 |
+| 12 of 4 | 24 (19); 13 (11) | 6 (3); 11 (10) | 96 (9); 6 (2) | 7.6; 7.2 |
+
+## A paused node took itself for the only survivor
+
+Found by reading, after a run that never recovered from a pause. When a process resumes, every peer's state has expired, and it plans
+before the first heartbeat returns. It assigned every bank to itself, and started as many downloads as its disk allowed. A node whose
+parents were late for 5 s did the same. A node now keeps its last assignment for 2.5 s after such a pause, and for the first 10 s without a voter.

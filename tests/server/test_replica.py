@@ -35,6 +35,19 @@ async def test_current_version_never_decreases(nodes):
     assert replica.current.manifest.version == 2
 
 
+async def test_restarted_replica_counts_the_bases_on_its_disk(nodes):
+    await nodes[0].submit_rows(1)
+    await nodes[0].publish_version()
+    replica, restarted = (BankReplica(nodes[0].archive, Mock(), 1) for _ in range(2))
+    assert await restarted.count_stored_shards() == 0
+    await replica.follow_head(nodes[0].catalog.heads["p"], shards=[])
+    layouts = replica.current.manifest.shards
+    assert await restarted.count_stored_shards() == len(layouts)
+    for layout in layouts:
+        replica.blobs.delete(layout.base)
+    assert await restarted.count_stored_shards() == 0
+
+
 def open_row_files(blobs, layout, previous=None):
     return open_shard(RowFiles(blobs), layout, previous)
 

@@ -6,9 +6,10 @@ One node builds the bank. The station has a process and the first 4 cores to its
 2 parts a second, open loop, with all distances. Memory is in multiples of B, the size of the
 float32 rows, and excludes the page cache. The phases:
 
-1. steady: the station and the bare search on resident rows alternate, on the same parts;
+1. steady: the station and the bare search on resident rows take turns at each part;
 2. restart: the station is killed and started again;
-3. updates: contributions arrive, far more often than hourly, through a compaction and a new router;
+3. updates: contributions arrive, far more often than hourly, through a compaction and a new router
+   in 6% of growth. With --full-bank, each replaces 1.5% of the rows, for two compaction cycles;
 4. outage: the node is paused, and the station keeps inspecting.
 
 At 2M rows it needs about 12 GB for the cluster's directory and 6 GB for the station's. Linux only.
@@ -37,6 +38,7 @@ from threadpoolctl import threadpool_limits
 
 from refbank import Client, Station
 from refbank.banks.compaction import needs_compaction
+from refbank.banks.row_changes import read_row_changes
 from refbank.banks.shards import load_shard
 from refbank.deployment.topology import NodeSpec
 from refbank.search import prepare_indexes, search_indexes
@@ -46,25 +48,20 @@ from refbank.system.cgroups import list_cgroup_directories
 from refbank.testing import LocalCluster
 
 THREAD_COUNT = 4
-PART_INTERVAL_SECONDS = 0.5
+BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
 PHASES = ("steady", "restart", "updates", "outage")
 
 worker = SimpleNamespace()  # the state of a worker process
 
 
-def prepare_worker(cores, cgroup, niceness):
+def prepare_worker(options, cgroup):
     if cgroup is not None:
         (cgroup / "cgroup.procs").write_text(str(os.getpid()))
-    for thread in psutil.Process().threads():
-        os.sched_setaffinity(thread.id, cores)
-    if niceness:  # Linux weighs sessions against each other first.
-        os.setsid()
-        Path("/proc/self/autogroup").write_text(str(niceness))
+    worker.workload, worker.interval_seconds = create_workload(options), 1 / options.part_rate
 
 
 def open_station(options, endpoints, token, directory):
     """Return the process ID, and the seconds from the constructor to the first verdict."""
-    worker.workload = create_workload(options)
     part, started_at = worker.workload.sample_part(1), time.perf_counter()
     client = Client(endpoints, token, site="plant")
     settings = {"station_id": "s", "scoring": "local", "thread_count": THREAD_COUNT}
@@ -84,8 +81,8 @@ def inspect_part(part):
     return worker.station.inspect_part(part)
 
 
-def load_bare_search(options, blob_directory, manifest):
-    blobs, worker.workload = BlobStore(blob_directory), create_workload(options)
+def load_bare_search(blob_directory, manifest):
+    blobs = BlobStore(blob_directory)
     worker.indexes = [load_shard(blobs, s, None, THREAD_COUNT).index for s in manifest.shards]
     prepare_indexes(worker.indexes)
     search_part(worker.workload.sample_part(1))
@@ -95,28 +92,29 @@ def search_part(part):
     search_indexes(worker.indexes, part, thread_count=THREAD_COUNT)
 
 
-def run_line(function, first_index, part_count, stop_path=None):
-    """Return each part's latency from its due time, version and Unix time, and the CPU seconds."""
+def run_line(function, first_index, part_count, started_at, stop_path=None):
+    """Return for each part its latency from its due time, its version, the Unix time, its CPU
+    seconds, and the share of a core that the process used while it waited for the part."""
     threadpool_limits(1, "blas")  # The CPU time of the generator's threads would be counted.
-    records, sampling_seconds = [], 0.0
-    started_at, cpu_started_at = time.perf_counter() + 0.3, time.process_time()
+    records = []
     for index in range(part_count) if part_count else itertools.count():
         if stop_path is not None and stop_path.exists():
             break
-        sampling_started_at = time.thread_time()
         part = worker.workload.sample_part(first_index + index)
-        sampling_seconds += time.thread_time() - sampling_started_at
-        due_at = started_at + index * PART_INTERVAL_SECONDS
-        time.sleep(max(due_at - time.perf_counter(), 0.0))
+        due_at, idle_cpu_at = started_at + index * worker.interval_seconds, time.process_time()
+        time.sleep(idle_seconds := max(due_at - time.monotonic(), 1e-6))
+        cpu_at = time.process_time()
         verdict = function(part)
+        latency, cpu_seconds = time.monotonic() - due_at, time.process_time() - cpu_at
         version = verdict.version if verdict is not None and verdict.score is not None else 0
-        records.append((time.perf_counter() - due_at, version, time.time()))
-    return np.array(records), time.process_time() - cpu_started_at - sampling_seconds
+        busy_share = (cpu_at - idle_cpu_at) / idle_seconds
+        records.append((latency, version, time.time(), cpu_seconds, busy_share))
+    return np.array(records)
 
 
-def summarize_line(records, cpu_seconds):
+def summarize_line(records):
     quantiles = np.quantile(1000 * records[:, 0], [0.5, 0.9, 0.99, 1]).round(1).tolist()
-    cpu_ms = round(1000 * cpu_seconds / len(records), 2)
+    cpu_ms = round(1000 * records[:, 3].mean(), 2)
     return {"part_count": len(records), "p50_p90_p99_max_ms": quantiles, "cpu_ms_per_part": cpu_ms}
 
 
@@ -143,12 +141,16 @@ class Benchmark:
         self.client = cluster.create_client()
         self.bank = Bank(self.client, create_workload(options))
         self.head = self.bank.get_head()
+        (self.blob_directory,) = cluster.get_data_directory(0).glob("part-types/*/blobs")
         self.token = self.client.create_credential("station", "s", may_replicate=True).token
 
     def start_worker(self, cgroup=None):
         context = multiprocessing.get_context("spawn")
-        arguments = self.cores, cgroup, self.options.niceness
-        self.workers.append(ProcessPoolExecutor(1, context, prepare_worker, arguments))
+        other_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, self.cores)  # The new process inherits them.
+        self.workers.append(ProcessPoolExecutor(1, context, prepare_worker, (self.options, cgroup)))
+        self.workers[-1].submit(os.getpid)
+        os.sched_setaffinity(0, other_cores)
         return self.workers[-1]
 
     def start_station(self):
@@ -189,20 +191,22 @@ class Benchmark:
 
     def measure_steady(self):
         # Reading the station's files would cache them outside its memory limit.
-        (blob_directory,) = self.cluster.get_data_directory(0).glob("part-types/*/blobs")
         bare = self.start_worker()
-        bare.submit(load_bare_search, self.options, blob_directory, self.head).result()
+        bare.submit(load_bare_search, self.blob_directory, self.head).result()
         for index in range(3):
             arguments = 10**7 * (index + 1), self.options.part_count
             read_bytes = self.process.io_counters().read_bytes
-            station_run = self.station.submit(run_line, inspect_part, *arguments).result()
+            started_at = time.monotonic() + 0.5
+            line = self.station.submit(run_line, inspect_part, *arguments, started_at)
+            started_at += 0.5 / self.options.part_rate
+            bare_records = bare.submit(run_line, search_part, *arguments, started_at).result()
+            records = line.result()
             read_bytes = self.process.io_counters().read_bytes - read_bytes
-            bare_run = bare.submit(run_line, search_part, *arguments).result()
             print_result(
                 "steady",
-                station=summarize_line(*station_run),
-                bare=summarize_line(*bare_run),
-                lost_count=int((station_run[0][:, 1] == 0).sum()),
+                station=summarize_line(records),
+                bare=summarize_line(bare_records),
+                lost_count=int((records[:, 1] == 0).sum()),
                 disk_kilobytes_per_part=read_bytes // 1000 // self.options.part_count,
                 memory_factor=self.measure_memory(),
             )
@@ -220,28 +224,32 @@ class Benchmark:
         time.sleep(15.0)
 
     def publish_updates(self):
-        """Return the Unix time and the kind of each version, up to one with a new router."""
-        router, versions = self.head.router, {}
-        while self.head.router == router:
-            previous, is_due = self.head, needs_compaction(self.head)
-            self.head = self.bank.publish_rows(self.options.row_count // (1000 if is_due else 125))
+        """Return each version's Unix time and kind, and the bytes of its added rows and IDs."""
+        router, versions, changed_bytes = self.head.router, {}, 0
+        base_counts = np.zeros(len(self.head.shards))
+        while base_counts.min() < 2 if self.options.full_bank else self.head.router == router:
+            previous, share = self.head, 0.001 if needs_compaction(self.head) else 0.008
+            share = 0.015 if self.options.full_bank else share
+            self.head = self.bank.publish_rows(int(share * self.options.row_count))
             bases = [[shard.base for shard in head.shards] for head in (previous, self.head)]
             kind = "delta" if bases[0] == bases[1] else "compaction"
-            versions[self.head.version] = (
-                time.time(),
-                kind if self.head.router == router else "router",
-            )
-            time.sleep(15.0 if kind == "delta" else 40.0)
+            kind = kind if self.head.router == previous.router else "router"
+            versions[self.head.version] = time.time(), kind
+            base_counts += np.not_equal(*bases)
+            changes = read_row_changes(BlobStore(self.blob_directory), self.head.row_changes)
+            changed_bytes += (4 * self.head.dimension + 8) * len(changes["added"])
+            changed_bytes += 8 * len(changes["removed"])
+            time.sleep(15.0 if kind == "delta" and not needs_compaction(self.head) else 40.0)
         reports = self.client.list_station_reports
         while all(r.report.loaded_version != self.head.version for r in reports(PART_TYPE)):
             time.sleep(1.0)
         time.sleep(40.0)
-        return versions
+        return versions, changed_bytes
 
     def measure_updates(self):
         stop_path, memory_factors = self.directory / "stop", []
-        first, sent_bytes = self.head, self.read_sent_bytes()
-        line = self.station.submit(run_line, inspect_part, 10**9, None, stop_path)
+        sent_bytes, started_at = self.read_sent_bytes(), time.monotonic() + 0.5
+        line = self.station.submit(run_line, inspect_part, 10**9, None, started_at, stop_path)
 
         def sample_memory():
             while not line.done():
@@ -250,29 +258,32 @@ class Benchmark:
 
         threading.Thread(target=sample_memory, daemon=True).start()
         try:
-            versions = self.publish_updates()
+            versions, changed_bytes = self.publish_updates()
         finally:
             stop_path.touch()
-        records, cpu_seconds = line.result()
+        records, sent_bytes = line.result(), self.read_sent_bytes() - sent_bytes
+        is_busy = records[:, 4] > BUSY_CORE_SHARE
         delays = {}
         for version, (published_at, kind) in versions.items():
             seconds = round(records[records[:, 1] >= version, 2].min() - published_at, 1)
             delays[kind] = max(seconds, delays.get(kind, 0.0))
         if self.options.trace_path:
             np.savez(self.options.trace_path, parts=records, memory=memory_factors)
-        changed_bytes = 4 * first.dimension * (self.head.vector_count - first.vector_count)
         part = self.bank.workload.sample_part(20)
         verdict = self.station.submit(inspect_part, part).result()
         expected = self.client.score_patches(PART_TYPE, part, version=verdict.version)
         print_result(
             "updates",
-            **summarize_line(records, cpu_seconds),
+            **summarize_line(records),
+            quiet=summarize_line(records[~is_busy]),
+            during_updates=summarize_line(records[is_busy]),
             lost_count=int((records[:, 1] == 0).sum()),
             version_count=len(versions),
             row_count=self.head.row_count,
             max_seconds_to_use=delays,
             changed_megabytes=changed_bytes // 10**6,
-            sent_megabytes=((self.read_sent_bytes() - sent_bytes) // 10**6).tolist(),
+            sent_megabytes=(sent_bytes // 10**6).tolist(),
+            link_factor=round(sent_bytes[0] / changed_bytes, 2),
             peak_memory_factor=max(memory_factors),
             final_memory_factor=memory_factors[-1],
             equals_cluster=verdict.distances.tobytes() == expected.distances.tobytes(),
@@ -280,17 +291,19 @@ class Benchmark:
 
     def measure_outage(self):
         self.cluster.pause_node(0)
-        arguments = 2 * 10**9, int(self.options.outage_seconds * 2)
-        records, cpu_seconds = self.station.submit(run_line, inspect_part, *arguments).result()
+        part_count = int(self.options.outage_seconds * self.options.part_rate)
+        arguments = 2 * 10**9, part_count, time.monotonic() + 0.5
+        records = self.station.submit(run_line, inspect_part, *arguments).result()
         lost_count = int((records[:, 1] == 0).sum())
-        print_result("outage", **summarize_line(records, cpu_seconds), lost_count=lost_count)
+        print_result("outage", **summarize_line(records), lost_count=lost_count)
         self.cluster.resume_node(0)
 
 
 def build_cluster(directory, options):
     nodes = [NodeSpec(), *[NodeSpec(storage=False, site="plant")] * options.plant_node]
     with LocalCluster(directory, nodes=nodes) as cluster:
-        Bank(cluster.create_client(), create_workload(options)).build_bank(options.row_count)
+        bank = Bank(cluster.create_client(), create_workload(options))
+        (bank.build_full_bank if options.full_bank else bank.build_growing_bank)(options.row_count)
 
 
 def copy_file(source, target):
@@ -305,11 +318,13 @@ def parse_options():
     parser.add_argument("--row-count", type=int, default=2_000_000)
     parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
-    parser.add_argument("--part-count", type=int, default=60, help="in each steady run")
+    parser.add_argument("--part-count", type=int, default=300, help="in each steady run")
     parser.add_argument("--outage-seconds", type=float, default=600.0)
     parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
     parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")
-    parser.add_argument("--niceness", type=int, default=0, help="-20 shields from other jobs")
+    parser.add_argument("--part-rate", type=float, default=2.0, help="parts a second")
+    parser.add_argument("--seed", type=int, default=0, help="of the mixture")
+    parser.add_argument("--full-bank", action="store_true", help="updates replace rows")
     parser.add_argument("--trace-path", type=Path, help="gets each part of the updates")
     parser.add_argument("--plant-node", action="store_true", help="it relays the versions")
     parser.add_argument("--bank-directory", type=Path, help="keeps the built bank for later runs")

@@ -19,8 +19,8 @@ ROUTER_SHARE, BASE_SHARE, START_SHARE = 0.505, 0.815, 0.96
 class MixtureWorkload:
     """A wider one is a mixture in a random subspace, with some noise in all dimensions."""
 
-    def __init__(self, profile, dimension):
-        self._mixture, self.dimension = Mixture(profile, 0), dimension
+    def __init__(self, profile, dimension, seed):
+        self._mixture, self.dimension = Mixture(profile, seed), dimension
         axes = np.linalg.qr(np.random.default_rng(0).standard_normal((dimension, DIMENSION)))[0]
         self._axes = np.ascontiguousarray(axes.T, np.float32)
 
@@ -57,7 +57,7 @@ class TileWorkload:
 def create_workload(options):
     if options.features_directory:
         return TileWorkload(options.features_directory)
-    return MixtureWorkload(options.profile, options.dimension)
+    return MixtureWorkload(options.profile, options.dimension, options.seed)
 
 
 class Bank:
@@ -93,7 +93,14 @@ class Bank:
             self.publish_rows(8)
         return head
 
-    def build_bank(self, row_count):
+    def build_full_bank(self, row_count):
+        """Stop at new bases. Each later row replaces one."""
+        self.client.create_part_type(PART_TYPE, self.workload.dimension, row_count)
+        self.publish_rows(int(ROUTER_SHARE * row_count), 0)
+        self.publish_rows(row_count - self.get_head().row_count)
+        self.wait_for_compaction()
+
+    def build_growing_bank(self, row_count):
         """Stop a few updates short of a compaction, which a new router follows."""
         self.client.create_part_type(PART_TYPE, self.workload.dimension, int(1.04 * row_count))
         head = self.publish_rows(int(ROUTER_SHARE * row_count), 0)

@@ -10,7 +10,8 @@ float32 rows, and excludes the page cache. The phases:
 2. restart: the station is killed and started again;
 3. updates: contributions arrive, far more often than hourly, through a compaction and a new router
    in 6% of growth. With --full-bank, each replaces 1.5% of the rows, for two compaction cycles;
-4. outage: the node is paused, and the station keeps inspecting.
+4. sync: another thread of the station approves and uploads an hour's patches, three times;
+5. outage: the node is paused, and the station keeps inspecting.
 
 At 2M rows it needs about 12 GB for the cluster's directory and 6 GB for the station's. Linux only.
 """
@@ -49,7 +50,7 @@ from refbank.testing import LocalCluster
 
 THREAD_COUNT = 4
 BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
-PHASES = ("steady", "restart", "updates", "outage")
+PHASES = ("steady", "restart", "updates", "sync", "outage")
 
 worker = SimpleNamespace()  # the state of a worker process
 
@@ -110,6 +111,26 @@ def run_line(function, first_index, part_count, started_at, stop_path=None):
         busy_share = (cpu_at - idle_cpu_at) / idle_seconds
         records.append((latency, version, time.time(), cpu_seconds, busy_share))
     return np.array(records)
+
+
+def run_line_beside_syncs(stop_path):
+    """Return the line's records, and the Unix times at which each sync started and ended."""
+    parts, intervals = [worker.workload.sample_part(3 * 10**9 + 20 * i + 1) for i in range(216)], []
+
+    def run_syncs():
+        try:
+            for hour_parts in (parts[:72], parts[72:144], parts[144:]):
+                time.sleep(10.0)
+                started_at = time.time()
+                for part in hour_parts:
+                    worker.station.add_approved_patches(part)
+                worker.station.sync_contributions(timeout_seconds=TIMEOUT_SECONDS)
+                intervals.append((started_at, time.time()))
+        finally:
+            stop_path.touch()
+
+    threading.Thread(target=run_syncs).start()
+    return run_line(inspect_part, 4 * 10**9, None, time.monotonic() + 0.5, stop_path), intervals
 
 
 def summarize_line(records):
@@ -287,6 +308,17 @@ class Benchmark:
             peak_memory_factor=max(memory_factors),
             final_memory_factor=memory_factors[-1],
             equals_cluster=verdict.distances.tobytes() == expected.distances.tobytes(),
+        )
+
+    def measure_sync(self):
+        line = self.station.submit(run_line_beside_syncs, self.directory / "synced")
+        records, intervals = line.result()
+        is_syncing = np.searchsorted(np.ravel(intervals), records[:, 2]) % 2 == 1
+        print_result(
+            "sync",
+            quiet=summarize_line(records[~is_syncing & (records[:, 4] <= BUSY_CORE_SHARE)]),
+            during_syncs=summarize_line(records[is_syncing]),
+            sync_seconds=np.diff(intervals).round(1).ravel().tolist(),
         )
 
     def measure_outage(self):

@@ -94,9 +94,9 @@ class Bank:
         return head
 
     def build_full_bank(self, row_count):
-        """Stop at new bases. Each later row replaces one."""
+        """Stop at a new router. Each later row replaces one."""
         self.client.create_part_type(PART_TYPE, self.workload.dimension, row_count)
-        self.publish_rows(int(ROUTER_SHARE * row_count), 0)
+        self.publish_rows(int((1 - ROUTER_SHARE) * row_count), 0)
         self.publish_rows(row_count - self.get_head().row_count)
         self.wait_for_compaction()
 

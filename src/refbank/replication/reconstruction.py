@@ -27,11 +27,11 @@ from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, build_b
 from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.replication.downloads import Download, RemoteBlob, WrongBytesError
-from refbank.replication.threads import run_at_low_priority
+from refbank.replication.threads import run_at_low_priority, yield_to_live_searches
 from refbank.search.cpu.format.derived_arrays import DERIVED_NAMES, MODEL_NAMES, derive_arrays
 from refbank.storage.blobs import BlobStore
 from refbank.system.memory import read_available_memory_bytes, release_free_memory
-from refbank.vectors import VectorIds
+from refbank.vectors import VectorIds, Vectors
 
 _MIN_SEGMENT_BYTES = 2**17  # a smaller one costs less than the extra round trips
 _ANCESTOR_COUNT = 2  # those whose deltas the storage nodes still keep
@@ -40,7 +40,7 @@ _REBUILD_MEMORY_RATIO = 4  # free memory over the segment's size; a rebuild peak
 _MISMATCH_SECONDS = 3600.0  # after a rebuild with another digest, none is tried for this long
 _DERIVATION_MEMORY_RATIO = 2  # free memory over the size of a base's codes
 _SAMPLE_BYTES = 2**12  # of each computed array are compared with the remote one
-_CHUNK_BYTES = 2**22
+_CHUNK_BYTES = 2**20  # Each is copied under the GIL, and a live part's reads queue behind it.
 
 logger = logging.getLogger(__name__)
 
@@ -116,7 +116,12 @@ async def _derive_code_ranges(
         return []
     model = {n: await _read_range(remote, extents[n].start, extents[n].stop) for n in MODEL_NAMES}
     sizes = {name: extents[name].stop - extents[name].start for name in DERIVED_NAMES}
-    arguments = model, sizes, ids, segment.vectors.shape[1], rows.read_vectors
+
+    def read_vectors(block_ids: VectorIds) -> Vectors:
+        yield_to_live_searches()
+        return rows.read_vectors(block_ids)
+
+    arguments = model, sizes, ids, segment.vectors.shape[1], read_vectors
     arrays = {name: np.frombuffer(content, np.uint8) for name, content in model.items()}
     try:
         derived = await run_at_low_priority(functools.partial(derive_arrays, *arguments))
@@ -173,8 +178,8 @@ class Reconstructor:
             kinds.append(BASE_KIND)
             if not await self._fetch_skipped_deltas():
                 return await download.fetch_blob(remote)
-        ids = await _read_ids(remote, segment.ids)
-        rows = await asyncio.to_thread(LocalRows, self._blobs, kinds, segment.vectors.shape[1])
+        ids, dimension = await _read_ids(remote, segment.ids), segment.vectors.shape[1]
+        rows = await run_at_low_priority(lambda: LocalRows(self._blobs, kinds, dimension))
         is_local = await run_at_low_priority(lambda: rows.contains_rows(ids))
         if is_local.all() and await self._rebuild_base(download, remote, segment, ids, rows):
             return None

@@ -47,4 +47,8 @@ reset_after_forks(lambda: set_live_search_count(0))
 
 
 async def run_at_low_priority(function: Callable[[], T]) -> T:
-    return await asyncio.get_running_loop().run_in_executor(_executor, function)
+    def run_after_live_searches() -> T:
+        yield_to_live_searches()
+        return function()
+
+    return await asyncio.get_running_loop().run_in_executor(_executor, run_after_live_searches)

@@ -86,7 +86,7 @@ class Segment:
         A block's positions are adjacent, as its rows are in a stored base.
         """
         dimension = self.vectors.shape[1]
-        size = count_read_rows(dimension)
+        size = _count_block_rows(dimension)
 
         def process_block(start: int) -> None:
             positions = start + np.argsort(self.row_ids[start : start + size])
@@ -170,6 +170,11 @@ class Segment:
             "quantized_rows": self.quantized_rows if has_copy else _NO_QUANTIZED_ROWS,
             "quantized_codes": self.quantized_codes if has_copy else _NO_QUANTIZED_CODES,
         }
+
+
+def _count_block_rows(dimension: int) -> int:
+    """The allocator keeps a few blocks for each thread, and a loader pauses between two."""
+    return count_blocks(count_read_rows(dimension), 4)
 
 
 class LeafPlan(NamedTuple):
@@ -292,7 +297,7 @@ def encode_ordered_rows(
         ).run_kernel(encode_leaves)
 
     def process_range(start: int, end: int) -> None:
-        leaf_count = count_blocks(count_read_rows(partition.dimension), LEAF_ROWS)
+        leaf_count = count_blocks(_count_block_rows(partition.dimension), LEAF_ROWS)
         for first in range(start, end, leaf_count):
             encode_block(first, min(first + leaf_count, end))
 

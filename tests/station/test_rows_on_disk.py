@@ -13,6 +13,7 @@ import pytest
 
 from refbank import Client
 from refbank.protocol.manifests import list_replica_blobs
+from refbank.replication import residency as residency_module
 from refbank.replication import row_files, shard_loading
 from refbank.station import floor as floor_module
 from refbank.station.replica import replica as replica_module
@@ -115,6 +116,26 @@ def test_rows_leave_and_return_with_the_available_memory(bank_line, monkeypatch)
             expect_exact_head(line, station)
             sizes.append(station.get_state().replica_bytes)
         assert sizes[0] > sizes[1] < sizes[2]
+
+
+def test_int8_copy_is_loaded_only_after_slow_searches(bank_line, monkeypatch):
+    line, part = bank_line, bank_line.sample_patches(20)
+    with line.open_station() as station:
+        station.wait_until_ready()
+        row_bytes = station.get_state().replica_bytes
+    monkeypatch.setattr(residency_module, "_SLOW_SEARCH_SECONDS", 86_400.0)
+    with line.open_station(replica_memory_bytes=row_bytes - 1) as station:
+        station.wait_until_ready()
+        for _ in range(20):
+            station.inspect_part(part)
+        line.publish_vectors(line.sample_patches(10))
+        expect_exact_head(line, station)
+        assert station.get_state().replica_residency == "codes"
+        monkeypatch.setattr(residency_module, "_SLOW_SEARCH_SECONDS", 0.0)
+        for _ in range(11):
+            station.inspect_part(part)
+        line.wait_until(lambda: station.get_state().replica_residency == "quantized")
+        expect_exact_head(line, station)
 
 
 @pytest.mark.parametrize("scoring", ["local", "auto"])

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ _PROMOTION_MARGIN = 1.1
 _INCUMBENT_ADVANTAGE = 1.5
 # Left to the other programs of the machine, and to an update's temporary arrays.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.15, 2 * 2**30
+_SLOW_SEARCH_SECONDS, _RECENT_SEARCH_COUNT = 0.05, 20  # half of a part's latency budget
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,23 @@ class BankMemory:
     byte_counts: Mapping[Residency, float]  # what it would take with each residency
     residency: Residency  # the current one
     demand: float = 0.0  # recent searches
+    may_quantize: bool = True
+
+
+class SlowSearchDetector:
+    """Tells whether the int8 copy is worth its memory. On a fast SSD it saves 0 to 25% of the time.
+
+    The result is permanent, because the copy itself makes the searches fast. Thread-safe.
+    """
+
+    def __init__(self) -> None:
+        self._were_slow = deque[bool](maxlen=_RECENT_SEARCH_COUNT)
+        self.has_found_slow_searches = False
+
+    def record_search(self, seconds: float) -> None:
+        self._were_slow.append(seconds > _SLOW_SEARCH_SECONDS)
+        if 2 * self._were_slow.count(True) > _RECENT_SEARCH_COUNT:
+            self.has_found_slow_searches = True
 
 
 def compute_usable_bytes(held_bytes: float, available_bytes: int, total_bytes: int) -> float:
@@ -44,6 +63,8 @@ def plan_residencies(banks: Sequence[BankMemory], limit_bytes: float) -> list[Re
     for residency in "rows", "quantized":
         for index in sorted(range(len(banks)), key=compute_priority, reverse=True):
             bank = banks[index]
+            if residency == "quantized" and not bank.may_quantize:
+                continue
             extra_bytes = bank.byte_counts[residency] - bank.byte_counts["codes"]
             margin = _PROMOTION_MARGIN if RANKS[bank.residency] < RANKS[residency] else 1.0
             if plan[index] == "codes" and margin * extra_bytes <= free_bytes:

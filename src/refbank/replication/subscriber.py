@@ -16,7 +16,7 @@ from refbank.concurrency import gather_or_cancel
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.scores import ScoreQuery
-from refbank.replication.residency import RANKS
+from refbank.replication.residency import RANKS, SlowSearchDetector
 from refbank.replication.row_files import RowFiles
 from refbank.replication.shard_loading import OpenShard, open_shard
 from refbank.replication.source import BlobSource
@@ -74,6 +74,7 @@ class Subscriber:
     def __init__(self, directory: Path, blobs: BlobStore, source: BlobSource) -> None:
         self.blobs, self._source, self.files = blobs, source, RowFiles(blobs)
         self.selection_count = 0  # Concurrent increments may be lost.
+        self.code_searches = SlowSearchDetector()  # of live parts, with only codes in memory
         self.current: LoadedVersion | None = None
         self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
         self._load_lock, self._residency_lock = asyncio.Lock(), asyncio.Lock()

@@ -152,6 +152,11 @@ class LocalScorer:
             thread_count=self._thread_count,
             cancellation=cancellation,
         )
-        distances, vector_ids = _run_search(search, cancellation, options)
+        started_at = time.perf_counter()
+        try:
+            distances, vector_ids = _run_search(search, cancellation, options)
+        finally:  # A search that times out is slow too.
+            if options.priority == "live" and indexes[0].residency == "codes":
+                self._subscriber.code_searches.record_search(time.perf_counter() - started_at)
         result = ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
         return result.finalize(query.top_count, query.threshold)

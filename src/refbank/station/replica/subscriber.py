@@ -288,7 +288,9 @@ class StationSubscriber(Subscriber):
             held_bytes, read_available_memory_bytes(), self._total_memory_bytes
         )
         limit_bytes = min(usable_bytes, self._max_memory_bytes) - self._pending_bytes
-        return plan_residencies([BankMemory(byte_counts, highest)], limit_bytes)[0]
+        may_quantize = self.code_searches.has_found_slow_searches
+        bank = BankMemory(byte_counts, highest, may_quantize=may_quantize)
+        return plan_residencies([bank], limit_bytes)[0]
 
     def _select_initial_residency(self, shards: Sequence[OpenShard]) -> Residency:
         if self.current is None:

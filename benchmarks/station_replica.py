@@ -260,7 +260,7 @@ class Benchmark:
             changes = read_row_changes(BlobStore(self.blob_directory), self.head.row_changes)
             changed_bytes += (4 * self.head.dimension + 8) * len(changes["added"])
             changed_bytes += 8 * len(changes["removed"])
-            time.sleep(15.0 if kind == "delta" and not needs_compaction(self.head) else 40.0)
+            time.sleep(8.0 if kind == "delta" and not needs_compaction(self.head) else 40.0)
         reports = self.client.list_station_reports
         while all(r.report.loaded_version != self.head.version for r in reports(PART_TYPE)):
             time.sleep(1.0)
@@ -350,7 +350,7 @@ def parse_options():
     parser.add_argument("--row-count", type=int, default=2_000_000)
     parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
-    parser.add_argument("--part-count", type=int, default=300, help="in each steady run")
+    parser.add_argument("--part-count", type=int, default=200, help="in each steady run")
     parser.add_argument("--outage-seconds", type=float, default=600.0)
     parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
     parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")

@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import dataclasses
+import functools
+import gc
 import logging
 import threading
 import time
@@ -72,8 +74,19 @@ class VersionListener(Protocol):
         """The replica has switched to `version` or cannot leave it; with 0 it has none."""
 
 
+@functools.cache
+def _collect_garbage_once() -> None:
+    """Numba's objects make a full collection due, which would delay some verdict by 100 ms."""
+    gc.collect()
+
+
+def _load_kernels() -> None:
+    compile_kernels()
+    _collect_garbage_once()
+
+
 async def _load_with_kernels(load: Awaitable[T]) -> T:
-    compilation = asyncio.ensure_future(run_at_low_priority(compile_kernels))
+    compilation = asyncio.ensure_future(run_at_low_priority(_load_kernels))
     try:
         result = await load
         await compilation

@@ -46,10 +46,11 @@ def run_in_virtual_time(monkeypatch):
 
 
 class SimulatedCluster:
-    """A Transport and a RouteSource. Each node holds the whole bank, and answers with its URL."""
+    """A Transport and a RouteSource. Each node answers with its URL."""
 
     def __init__(self, run, urls, site=None, search_seconds=0.005):
         defaults = {"state": "up", "backlog_seconds": 0.0, "version": 1, "refused": ()}
+        defaults["shards"] = (0,)
         self.nodes = {
             url: SimpleNamespace(search_seconds=search_seconds, **defaults) for url in urls
         }
@@ -60,10 +61,11 @@ class SimulatedCluster:
 
     def get_route(self):
         replicas = [
-            Replica(url=url, site=url.partition("-")[0], version=node.version, shards=(0,))
+            Replica(url=url, site=url.partition("-")[0], version=node.version, shards=node.shards)
             for url, node in self.nodes.items()
         ]
-        part_type = SimpleNamespace(name="door", shard_count=1)
+        shard_count = len({shard for replica in replicas for shard in replica.shards})
+        part_type = SimpleNamespace(name="door", shard_count=shard_count)
         return SimpleNamespace(part_type=part_type, replicas=replicas, version=0)
 
     def request_refresh(self):
@@ -96,6 +98,8 @@ class SimulatedCluster:
             raise OverloadedError("full")
         if (msgspec.json.decode(request, type=ShardRequest).query.min_version or 0) > node.version:
             raise UnavailableError("not loaded")
+        if node.state == "damaged":
+            raise UnavailableError("the rows are corrupt")
         await asyncio.sleep(seconds := node.backlog_seconds + node.search_seconds)
         return Frame(msgspec.json.encode(ShardReply(digest=url, seconds=seconds)), bytes(16))
 

@@ -1,8 +1,10 @@
 """Which replica gets a part, on simulated nodes in virtual time."""
 
+import asyncio
+
 import pytest
 
-from refbank.errors import OverloadedError
+from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential
 
@@ -98,6 +100,31 @@ def test_other_sites_answer_only_while_the_local_replica_lags_or_is_down(simulat
     assert latencies[0] < 2 and max(latencies[1:]) < 0.1
     plant.state = "up"
     assert next(cluster.score_parts(30))[-1] == "plant"
+
+
+def test_other_sites_answer_only_while_every_local_replica_refuses(simulate_cluster):
+    cluster = simulate_cluster(["plant-a", "plant-b", "main"], site="plant")
+    cluster.nodes["plant-a"].state = "damaged"
+    assert set(next(cluster.score_parts(10))) == {"plant-b"}
+    cluster.nodes["plant-b"].state = "damaged"
+    assert set(next(cluster.score_parts(10))) == {"main"}
+    cluster.nodes["plant-a"].state = "up"
+    assert set(next(cluster.score_parts(10))) == {"plant-a"}
+
+
+def test_shards_are_regrouped_without_a_replica_that_refuses(simulate_cluster):
+    cluster = simulate_cluster(["plant", "main-a", "main-b"], site="plant")
+    cluster.nodes["plant"].shards, cluster.nodes["main-b"].shards = (0, 1), (1,)
+
+    def list_groups():
+        return list(cluster.fan_out.replicas.group_shards(cluster.get_route(), 0))
+
+    cluster.nodes["plant"].state = "damaged"
+    with pytest.raises(UnavailableError, match="corrupt"):
+        cluster.score_parts()
+    assert list_groups() == [(0,), (1,)]
+    cluster.run(asyncio.sleep(5))
+    assert list_groups() == [(0, 1)]
 
 
 def test_no_other_node_is_contacted_soon_after_a_slow_handshake(simulate_cluster):

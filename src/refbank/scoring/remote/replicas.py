@@ -21,6 +21,7 @@ _MIN_HEDGE_SECONDS: dict[Priority, float] = {"live": 0.07, "background": OUTAGE_
 _MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a probe
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
 _OVERLOAD_SECONDS = 2.0  # after a refusal, patches go only to a node whose probe shows room
+_REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
 
@@ -59,6 +60,7 @@ class Replicas:
         self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
         # A node refuses each caller and priority separately. An entry ends with its overload.
         self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
+        self._refusing_until: dict[str, float] = {}  # by URL
 
     async def connect_to_replicas(self) -> None:
         """Open one connection at a time, since the whole fleet may be starting."""
@@ -79,7 +81,7 @@ class Replicas:
         Return each group of shards with the version that its replica has loaded.
         """
         remaining = set(range(route.part_type.shard_count))
-        groups = {}
+        groups, now = {}, time.monotonic()
         while remaining:
             replicas = [r for r in route.replicas if not remaining.isdisjoint(r.shards)]
             if not replicas:
@@ -93,6 +95,7 @@ class Replicas:
                 key=lambda replica: (
                     not self._health.is_down(replica.url),
                     replica.version >= min_version,
+                    now >= self._refusing_until.get(replica.url, 0.0),
                     replica.site == self._site,
                     len(remaining.intersection(replica.shards)),
                     replica.version,
@@ -105,13 +108,12 @@ class Replicas:
         return groups
 
     def _list_urls(self, request: ShardRequest, refusing_urls: set[str]) -> list[str]:
-        shards, query, health = set(request.shards), request.query, self._health
+        shards, health = set(request.shards), self._health
         replicas = [r for r in self._routes.get_route().replicas if shards.issubset(r.shards)]
         local_replicas = [replica for replica in replicas if replica.site == self._site]
 
         def is_usable(replica: Replica) -> bool:
-            is_behind = replica.version < (query.version or query.min_version or 0)
-            return not (health.is_down(replica.url) or (is_behind and replica.url in refusing_urls))
+            return not (health.is_down(replica.url) or replica.url in refusing_urls)
 
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
         candidates = local_replicas if any(map(is_usable, local_replicas)) else replicas
@@ -217,6 +219,7 @@ class Replicas:
             except UnavailableError as error:
                 if not isinstance(error, OverloadedError):  # A refresh would only add load.
                     refusing_urls.add(url)
+                    self._refusing_until[url] = time.monotonic() + _REFUSAL_SECONDS
                     self._routes.request_refresh()
                 raise
             finally:

@@ -29,6 +29,12 @@ def block_peers(monkeypatch, blocked_pairs):
     monkeypatch.setattr(peer_links, "CHECK_INTERVAL_SECONDS", 0.2)
 
 
+def test_a_link_that_etcd_counts_twice_is_active():
+    """etcd 3.4 reported this after a restart that followed the replacement of a member."""
+    lines = [f'etcd_network_active_peers{{Local="f",Remote="a{n}"}} {n}' for n in range(3)]
+    assert peer_links._ACTIVE_PEER_PATTERN.findall("\n".join(lines)) == ["a1", "a2"]
+
+
 async def test_a_broken_link_is_reported_until_it_works(create_cluster, monkeypatch):
     async with create_cluster(3) as cluster:
         hub, first, second = cluster.nodes

@@ -19,8 +19,9 @@ from refbank.server.rejoin.exchange import ProgressExchange
 
 CHECK_INTERVAL_SECONDS = 3.0
 _MIN_FAILURE_COUNT = 3  # A restart of the peer's etcd takes less.
+# etcd can count a link twice.
 _ACTIVE_PEER_PATTERN = re.compile(
-    r'^etcd_network_active_peers\{.*Remote="([0-9a-f]+)".*\} 1$', re.MULTILINE
+    r'^etcd_network_active_peers\{.*Remote="([0-9a-f]+)".*\} [1-9]\d*$', re.MULTILINE
 )
 
 

@@ -211,3 +211,15 @@ async def test_lost_sqlite_file_admits_no_node(create_cluster):
         await cluster.wait_for_calls(node.rejoin._sqlite_check, "check_file", 3)
         assert [p.kind for p in node.rejoin.list_sqlite_problems()] == ["metadata_outdated"]
         assert not node.rejoin.is_admitted
+
+
+async def test_node_without_a_running_peer_reports_a_lost_sqlite_file(create_cluster):
+    async with create_cluster(3, "sqlite") as cluster:
+        await cluster.start(*cluster.nodes)
+        await cluster.write_values(node := cluster.nodes[0], "committed")
+        await cluster.wait_for_progress(*cluster.nodes)
+        await cluster.kill(*cluster.nodes)
+        node.config.sqlite_file.unlink()
+        await node.start()
+        await cluster.wait_until(node.rejoin.list_sqlite_problems)
+        assert not node.rejoin.is_admitted

@@ -174,6 +174,9 @@ class Rejoin:
         self._is_checked = True
         boot_id = secrets.token_hex(6)
         await retry_until_available("recording the boot", lambda: self._record_boot(boot_id))
+        if self._sqlite_check is not None:  # The status names an outdated file without a peer too.
+            with contextlib.suppress(UnavailableError, OSError):
+                await self._sqlite_check.check_file()
         await self._exchange.wait_until_recorded(boot_id)
         trigger_failpoint("admission-after-boot-record")
         await retry_until_available("checking the metadata file", self._check_sqlite_file)

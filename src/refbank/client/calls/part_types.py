@@ -109,13 +109,16 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
     ) -> Manifest | None:
         """Change the capacity, and return the first head that is certified for it.
 
-        Return None if the part type has no version yet. After a timeout, the merge goes on.
+        Return None if the part type has no version yet. After a timeout, the merge goes on. The
+        request for the change has at most the default timeout; the rest is for the merge.
         """
         message = create_message(CapacityRequest, capacity=capacity)
         path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds
         seconds = min(timeout_seconds, TIMEOUT)
         part_type = await self._request_change("PUT", path, PartType, seconds, message=message)
+        min_seconds = seconds
         while True:
+            seconds = max(round(deadline - time.monotonic()), min_seconds)
             try:
                 head = await self.get_manifest(name, timeout_seconds=seconds)
             except NotFoundError:

@@ -116,15 +116,15 @@ def test_shards_are_regrouped_without_a_replica_that_refuses(simulate_cluster):
     cluster = simulate_cluster(["plant", "main-a", "main-b"], site="plant")
     cluster.nodes["plant"].shards, cluster.nodes["main-b"].shards = (0, 1), (1,)
 
-    def list_groups():
+    async def list_groups():
         return list(cluster.fan_out.replicas.group_shards(cluster.get_route(), 0))
 
     cluster.nodes["plant"].state = "damaged"
     with pytest.raises(UnavailableError, match="corrupt"):
         cluster.score_parts()
-    assert list_groups() == [(0,), (1,)]
+    assert cluster.run(list_groups()) == [(0,), (1,)]
     cluster.run(asyncio.sleep(5))
-    assert list_groups() == [(0, 1)]
+    assert cluster.run(list_groups()) == [(0, 1)]
 
 
 def test_no_other_node_is_contacted_soon_after_a_slow_handshake(simulate_cluster):

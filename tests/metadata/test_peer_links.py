@@ -29,6 +29,13 @@ def block_peers(monkeypatch, blocked_pairs):
     monkeypatch.setattr(peer_links, "CHECK_INTERVAL_SECONDS", 0.2)
 
 
+async def transfer_leadership(source, target):
+    source_etcd, target_etcd = (node.rejoin._etcd_member._etcd for node in (source, target))
+    status = await target_etcd.post_request("maintenance/status", {})
+    if (target_id := status["header"]["member_id"]) != status["leader"]:
+        await source_etcd.post_request("maintenance/transfer-leadership", {"targetID": target_id})
+
+
 def test_a_link_that_etcd_counts_twice_is_active():
     """etcd 3.4 reported this after a restart that followed the replacement of a member."""
     lines = [f'etcd_network_active_peers{{Local="f",Remote="a{n}"}} {n}' for n in range(3)]
@@ -39,7 +46,9 @@ async def test_a_broken_link_is_reported_until_it_works(create_cluster, monkeypa
     async with create_cluster(3) as cluster:
         hub, first, second = cluster.nodes
         block_peers(monkeypatch, pairs := [(first, second), (second, first)])
-        await cluster.start(*cluster.nodes)
+        await cluster.start(hub, first)
+        await transfer_leadership(first, hub)  # Only a member that reaches the leader is admitted.
+        await cluster.start(second)
         expected = {"node-1->node-2", "node-2->node-1"}
         await cluster.wait_until(lambda: list_broken_links(cluster) == expected)
         pairs.clear()

@@ -58,11 +58,11 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import StructPointer, view_struct
 
-# A round selects its cells and searches the whole ones. It then prepares and scans each split cell.
-# Their tasks are words of 64 queries, cells, tiles of members, and groups.
-START_STEP, SELECT_STEP, WHOLE_STEP, PREPARE_STEP, SCAN_STEP = range(5)
+# A round selects its cells, prepares and scans each split cell, and then searches the whole ones.
+# Their tasks are words of 64 queries, tiles of members, groups, and cells.
+START_STEP, SELECT_STEP, PREPARE_STEP, SCAN_STEP, WHOLE_STEP = range(5)
 # For each step, the most tasks that a thread claims at once.
-CLAIM_LIMITS = 1, MEMBER_WORDS, 8, 16, BOX_LANES
+CLAIM_LIMITS = 1, MEMBER_WORDS, 16, BOX_LANES, 8
 ALL_GROUPS = 2**62
 CLAIM_NANOSECONDS = 1_000_000  # of the tasks that a thread with a time slice claims at once
 
@@ -121,18 +121,22 @@ def _plan_step(search: StructPointer) -> int:
         _initialize_search(search)
         schedule.step, schedule.round_index = SELECT_STEP, HOME_ROUND
         return int(count_words(search))
-    if schedule.step == SELECT_STEP:
-        schedule.step, schedule.split_index = WHOLE_STEP, -1
-        return int(list_cells(search))
+    if schedule.step == WHOLE_STEP:
+        schedule.large_task_count = 0
+        return int(_start_next_round(search))
     if schedule.step == PREPARE_STEP:
-        active, schedule.step = shared.split_cells[schedule.split_index], SCAN_STEP
+        active, schedule.step = shared.active_cells[schedule.split_index], SCAN_STEP
         if active.is_seed_only or schedule.split_member_count == 0:
             return 0
         return int(count_groups(search.subindexes[active.subindex], active.cell))
+    if schedule.step == SELECT_STEP:
+        schedule.cell_count, schedule.split_index = list_cells(search), -1
     schedule.split_index += 1
     if schedule.split_index == schedule.split_count:
-        return int(_start_next_round(search))
-    active, schedule.step = shared.split_cells[schedule.split_index], PREPARE_STEP
+        schedule.step = WHOLE_STEP
+        schedule.large_task_count = schedule.large_cell_count - schedule.split_count
+        return int(schedule.cell_count - schedule.split_count)
+    active, schedule.step = shared.active_cells[schedule.split_index], PREPARE_STEP
     schedule.split_member_count = list_members(search, active, shared.split_members)
     return int(schedule.split_member_count + TILE_ROWS - 1) // TILE_ROWS
 
@@ -144,13 +148,13 @@ def _search_cells(search: StructPointer, start: int, end: int) -> None:
     One loop serves all three, because each further call site of a kernel slows the compilation.
     """
     workspace, shared, schedule = search.workspace, search.shared, search.schedule
-    is_split, cells = schedule.step != WHOLE_STEP, shared.whole_cells
+    is_split, cells = schedule.step != WHOLE_STEP, shared.active_cells[schedule.split_index]
     use_slot_table(workspace, shared.slot_table if is_split else workspace.slot_table)
     for index in range(start, start + 1 if is_split else end):
         if poll_cancellation(search):
             return
         if is_split:
-            active, members = shared.split_cells[schedule.split_index], shared.split_members
+            active, members = cells, shared.split_members
             slot_count = schedule.split_member_count
             first, last = start * TILE_ROWS, min(end * TILE_ROWS, slot_count)
         else:

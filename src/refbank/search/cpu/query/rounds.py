@@ -39,9 +39,10 @@ HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)
 MIN_DEFERRED_LEAVES = 256
 # Costs are in scans of one leaf for one query. A slot costs a projection and its seeds.
 SLOT_COST = 128
+LARGE_CELL_SHARE, MIN_LARGE_COST = 1 / 128, 1024  # A large cell exceeds both.
 # A cell is split if it costs more than this share of one thread's part of the round, and enough to
 # amortize two more steps.
-SPLIT_SHARE, MIN_SPLIT_COST = 0.125, 8192
+SPLIT_SHARE, MIN_SPLIT_COST = 0.5, 8192
 MAX_SLICED_COST = 250e3  # about 10 ms if nothing prunes; a costlier cell would overrun a time slice
 
 
@@ -194,36 +195,40 @@ def _defer_cell(search: StructPointer, subindex: StructPointer, active: StructPo
 @compile_inline
 def _copy_cell(source: StructPointer, target: StructPointer) -> None:
     target.subindex, target.cell, target.column = source.subindex, source.cell, source.column
-    target.is_seed_only = source.is_seed_only
+    target.is_seed_only, target.cost = source.is_seed_only, source.cost
 
 
 @compile_inline
-def _move_split_cells(search: StructPointer, cell_count: int, counts: Pointer) -> int:
-    """Move the most expensive `whole_cells` to `split_cells`, and return how many remain."""
-    schedule, cells, total_cost, whole_count = search.schedule, search.shared.whole_cells, 0, 0
+def _order_cells(search: StructPointer, cell_count: int, total_cost: int) -> None:
+    """Write `active_cells`: the large ones by descending cost, then the others in storage order.
+
+    Threads then finish together, and most queries have their final bound early.
+    """
+    schedule, cells = search.schedule, search.shared.active_cells
+    unordered, thread_count = search.shared.unordered_cells, count_threads(search)
+    split_cost = MAX_SLICED_COST if search.slice_nanoseconds else np.inf
+    if thread_count > 1:
+        split_cost = min(split_cost, max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST))
+    large_cost, count = min(split_cost, max(LARGE_CELL_SHARE * total_cost, MIN_LARGE_COST)), 0
+    schedule.split_count = 0
     for index in range(cell_count):
-        active, cost = cells[index], SLOT_COST
-        if not active.is_seed_only:
-            cost += BOX_LANES * count_groups(search.subindexes[active.subindex], active.cell)
-        active.cost = cost * counts[active.column]
-        total_cost += active.cost
-    thread_count = count_threads(search)
-    limit = max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST)
-    if thread_count == 1 or (search.slice_nanoseconds and limit > MAX_SLICED_COST):
-        limit = MAX_SLICED_COST
+        if unordered[index].cost > large_cost:
+            position, count = count, count + 1
+            while position and cells[position - 1].cost < unordered[index].cost:
+                _copy_cell(cells[position - 1], cells[position])
+                position -= 1
+            _copy_cell(unordered[index], cells[position])
+            schedule.split_count += unordered[index].cost > split_cost
+    schedule.large_cell_count = count
     for index in range(cell_count):
-        if cells[index].cost > limit:
-            _copy_cell(cells[index], search.shared.split_cells[schedule.split_count])
-            schedule.split_count += 1
-        else:
-            _copy_cell(cells[index], cells[whole_count])
-            whole_count += 1
-    return whole_count
+        if unordered[index].cost <= large_cost:
+            _copy_cell(unordered[index], cells[count])
+            count += 1
 
 
 @compile_function
 def list_cells(search: StructPointer) -> int:
-    """Write the round's `split_cells` and `whole_cells`, and return the number of the latter."""
+    """Write the round's `active_cells`, and return their number."""
     schedule, counts, column_count = (
         search.schedule,
         search.shared.member_counts,
@@ -237,20 +242,21 @@ def list_cells(search: StructPointer) -> int:
             counts[column] += count_bits(words[column])
     is_partial = search.is_seed_only != 0 or search.sufficient_distance > 0
     may_defer = schedule.round_index == NEAREST_ROUND and not is_partial
-    cell_count = first_column = 0
+    cell_count = first_column = total_cost = 0
     for subindex_number in range(search.subindex_count):
         subindex = search.subindexes[subindex_number]
         for cell_index in range(subindex.partition.cell_count):
             if counts[first_column + cell_index]:
-                active = search.shared.whole_cells[cell_count]
+                active = search.shared.unordered_cells[cell_count]
                 active.subindex, active.cell = subindex_number, cell_index
                 active.column, cell_count = first_column + cell_index, cell_count + 1
                 is_deferred = may_defer and _defer_cell(search, subindex, active)
                 active.is_seed_only = is_deferred or search.is_seed_only != 0
+                group_count = 0 if active.is_seed_only else count_groups(subindex, cell_index)
+                active.cost = (SLOT_COST + BOX_LANES * group_count) * counts[active.column]
+                total_cost += active.cost
         first_column += subindex.center_codes.block_count * LEAF_ROWS
-    schedule.split_count = 0
-    if search.thread_count > 1 or search.slice_nanoseconds:
-        return int(_move_split_cells(search, cell_count, counts))
+    _order_cells(search, cell_count, total_cost)
     return cell_count
 
 

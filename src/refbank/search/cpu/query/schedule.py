@@ -71,7 +71,7 @@ def claim_tasks(search: StructPointer, max_size: int, stop_time: int) -> tuple[i
                 size = min(count // (2 * thread_count), schedule.claim_limit)
             if stop_time != NEVER:
                 size = min(size, max_size, 1 + 3 * (schedule.task_count - count))
-            size = max(size, 1)
+            size = 1 if schedule.task_count - count < schedule.large_task_count else max(size, 1)
             if compare_and_swap(unclaimed, count, count - size):
                 start = schedule.task_count - count
                 return start, start + size

@@ -137,24 +137,27 @@ SHARED = StructType(
     radii=CPointer(float32),  # [column]
     cell_members=CPointer(int64),  # bits [round after the home round][position / 64][column]
     member_counts=CPointer(int64),  # [column]
-    whole_cells=ACTIVE_CELL,  # each is searched by one thread
-    split_cells=ACTIVE_CELL,  # each is searched by all threads
+    unordered_cells=ACTIVE_CELL,
+    active_cells=ACTIVE_CELL,  # All threads search each of the first `split_count` together.
     split_members=CPointer(int64),  # the queries of the current split cell
     slot_table=SLOT_TABLE,
     coarse_queries=COARSE_QUERY,  # [coarse number][query]; set for the open queries
     coarse_codes=CPointer(int8),
 )
-# The progress of a search. All fields are int64; see `schedule.py` for the first five.
+# The progress of a search. All fields are int64; see `schedule.py` for the first six.
 SCHEDULE = StructType(
     "Schedule",
     unclaimed=int64,
     incomplete=int64,
     task_count=int64,
     claim_limit=int64,
+    large_task_count=int64,  # The step begins with these, and they are claimed singly.
     active_count=int64,  # threads that are in the kernel
     step=int64,
     round_index=int64,
     open_count=int64,
+    cell_count=int64,
+    large_cell_count=int64,
     split_count=int64,
     split_index=int64,
     split_member_count=int64,
@@ -268,8 +271,8 @@ def _allocate_workspace(
         radii=allocate_aligned(column_count, np.float32),
         cell_members=allocate_aligned(3 * MEMBER_WORDS * column_count, np.int64),
         member_counts=allocate_aligned(column_count, np.int64),
-        whole_cells=ACTIVE_CELL.allocate(column_count),
-        split_cells=ACTIVE_CELL.allocate(column_count),
+        unordered_cells=ACTIVE_CELL.allocate(column_count),
+        active_cells=ACTIVE_CELL.allocate(column_count),
         split_members=allocate_aligned(query_count + 1, np.int64),
         slot_table=table,
         coarse_queries=COARSE_QUERY.allocate(coarse_count * query_count),

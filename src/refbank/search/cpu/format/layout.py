@@ -150,6 +150,7 @@ SUBINDEX = StructType(
     plane_cell=int64,  # the cell that has `planes` in the first segment, or -1
     planes=PLANES,
     has_separators=int64,  # If so, they replace the balls, and `radii` is zero.
+    sites_number=int64,  # among the search's distinct sites of separators, or -1
     separators=SEPARATORS,
     supports=CPointer(float32),  # [component][cell]; covers every segment
     coarse_number=int64,  # among the search's subindexes with `coarse_bases`, or -1

@@ -26,12 +26,18 @@ class Scope:
         self.partitions = [subindex.partition for subindex in subindexes]
         self.rows = ScopeRows(list_segments(subindexes))
         starts, records, coarse_count = iter(self.rows.starts), [], 0
+        site_keys: dict[bytes, int] = {}
         for subindex in subindexes:
             segments = [segment.get_fields(next(starts)) for segment in subindex.segments]
             records.append(subindex.record | {"segments": Struct(SEGMENT, segments)})
             is_coarse = subindex.partition.coarse_bases is not None
             records[-1]["coarse_number"] = coarse_count if is_coarse else -1
             coarse_count += is_coarse
+            records[-1]["sites_number"] = -1
+            if separators := subindex.partition.separators:
+                key = separators.serialize_sites()
+                records[-1]["sites_number"] = site_keys.setdefault(key, len(site_keys))
+        self.sites_count = len(site_keys)
         self.subindexes = Struct(SUBINDEX, records)
         self.column_counts = [subindex.column_count for subindex in subindexes]
         self.cell_count = sum(len(partition.cells) for partition in self.partitions)
@@ -41,6 +47,7 @@ class Scope:
             sum(self.column_counts),
             max(subindex.plane_column_count for subindex in subindexes),
             coarse_count,
+            self.sites_count,
         )
         self.homes, self.query_count = NO_HOMES, 0
         self.home_lock = threading.Lock()  # held for good by the thread that measures the homes

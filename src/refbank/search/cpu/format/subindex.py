@@ -91,7 +91,7 @@ class Subindex:
 
     @cached_property
     def record(self) -> dict[str, Any]:
-        """The fields of `layout.SUBINDEX`, except for `segments` and `coarse_number`."""
+        """The fields of `layout.SUBINDEX`, except for `segments` and the two numbers."""
         center_codes, separators = self.partition.center_codes, self.partition.separators
         radii = allocate_aligned(self.column_count, np.float32)
         row_radii = np.max([segment.radii for segment in self.segments], axis=0)

@@ -18,6 +18,7 @@ from refbank.search.cpu.format.projection import (
     TILE_ROWS,
 )
 from refbank.search.cpu.query.cells import prefetch_cell, prepare_slots, scan_groups
+from refbank.search.cpu.query.components import assign_components, sort_by_component
 from refbank.search.cpu.query.reach import update_bound
 from refbank.search.cpu.query.rounds import (
     CONTAINING_ROUND,
@@ -59,10 +60,11 @@ from refbank.search.cpu.runtime.simd import (
 from refbank.search.cpu.runtime.structs import StructPointer, view_struct
 
 # A round selects its cells, prepares and scans each split cell, and then searches the whole ones.
-# Their tasks are words of 64 queries, tiles of members, groups, and cells.
-START_STEP, SELECT_STEP, PREPARE_STEP, SCAN_STEP, WHOLE_STEP = range(5)
+# Their tasks are words of 64 queries, tiles of members, groups, and cells. With separators, the
+# nearest round first assigns components, also by words.
+START_STEP, ASSIGN_STEP, SELECT_STEP, PREPARE_STEP, SCAN_STEP, WHOLE_STEP = range(6)
 # For each step, the most tasks that a thread claims at once.
-CLAIM_LIMITS = 1, MEMBER_WORDS, 16, BOX_LANES, 8
+CLAIM_LIMITS = 1, MEMBER_WORDS, MEMBER_WORDS, 16, BOX_LANES, 8
 ALL_GROUPS = 2**62
 CLAIM_NANOSECONDS = 1_000_000  # of the tasks that a thread with a time slice claims at once
 
@@ -105,6 +107,8 @@ def _start_next_round(search: StructPointer) -> int:
             search.shared.open_queries[count] = index
             count += search.queries[index].bound >= search.queries[index].exclusion_radius
         schedule.open_count = count
+        if search.sites_count:
+            schedule.step = ASSIGN_STEP
     last_round = CONTAINING_ROUND if search.is_seed_only else LAST_ROUND
     if schedule.round_index > last_round or schedule.open_count == 0:
         return FINISHED
@@ -120,6 +124,10 @@ def _plan_step(search: StructPointer) -> int:
     if schedule.step == START_STEP:
         _initialize_search(search)
         schedule.step, schedule.round_index = SELECT_STEP, HOME_ROUND
+        return int(count_words(search))
+    if schedule.step == ASSIGN_STEP:
+        sort_by_component(search)
+        schedule.step = SELECT_STEP
         return int(count_words(search))
     if schedule.step == WHOLE_STEP:
         schedule.large_task_count = 0
@@ -189,7 +197,9 @@ def search_batch(argument: Any) -> None:
         start, end = claim_tasks(search, max_size, stop_time)
         if start == end:
             break
-        if schedule.step == SELECT_STEP:
+        if schedule.step == ASSIGN_STEP:
+            assign_components(search, 64 * start, min(64 * end, schedule.open_count))
+        elif schedule.step == SELECT_STEP:
             select_cells(search, start, end)
         elif schedule.step != START_STEP:
             _search_cells(search, start, end)

@@ -174,6 +174,7 @@ class Search:
             slice_nanoseconds=0,
             subindex_count=len(scope.partitions),
             subindexes=scope.subindexes,
+            sites_count=scope.sites_count,
             homes=scope.homes,
             column_count=sum(scope.column_counts),
             dimension=self._patches.shape[1],

@@ -15,7 +15,7 @@ from refbank.search.cpu.format.projection import (
     INFINITY,
     ZERO,
 )
-from refbank.search.cpu.format.separators import bound_cells
+from refbank.search.cpu.query.components import bound_cells
 from refbank.search.cpu.query.schedule import count_threads
 from refbank.search.cpu.query.subspaces import encode_queries
 from refbank.search.cpu.query.workspace import (
@@ -114,11 +114,11 @@ def _score_cells(search: StructPointer, start: int, end: int) -> None:
     """
     shared, column_count = search.shared, search.column_count
     queries, target = shared.open_queries + start, shared.center_scores + start * column_count
+    for sites_number in range(search.sites_count):
+        bound_cells(search, sites_number, start, end)
     for subindex_number in range(search.subindex_count):
         subindex = search.subindexes[subindex_number]
-        if subindex.has_separators:
-            bound_cells(search, subindex, queries, end - start, target)
-        else:
+        if not subindex.has_separators:
             _score_balls(search, subindex, queries, end - start, target)
         if subindex.coarse_number >= 0 and not search.is_seed_only:
             encode_queries(search, subindex, queries, end - start)

@@ -143,6 +143,7 @@ SHARED = StructType(
     slot_table=SLOT_TABLE,
     coarse_queries=COARSE_QUERY,  # [coarse number][query]; set for the open queries
     coarse_codes=CPointer(int8),
+    query_components=CPointer(int32),  # [sites number][query]; set for the open queries
 )
 # The progress of a search. All fields are int64; see `schedule.py` for the first six.
 SCHEDULE = StructType(
@@ -180,8 +181,6 @@ WORKSPACE = StructType(
     is_first_segment=int64,
     best_candidates=CPointer(int32),  # [slot]
     sketches=CPointer(float32),
-    query_components=CPointer(int32),
-    query_order=CPointer(int32),
     component_ends=CPointer(int32),
     plane_scores=CPointer(float32),
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
@@ -208,6 +207,7 @@ SEARCH = StructType(
     slice_nanoseconds=int64,  # after which a thread leaves the kernel, or 0
     subindex_count=int64,
     subindexes=SUBINDEX,
+    sites_count=int64,
     homes=HOMES,
     column_count=int64,  # cells of all subindexes, each subindex padded to a multiple of 64
     dimension=int64,
@@ -252,7 +252,12 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_workspace(
-    width: int, column_count: int, plane_column_count: int, coarse_count: int, query_count: int
+    width: int,
+    column_count: int,
+    plane_column_count: int,
+    coarse_count: int,
+    sites_count: int,
+    query_count: int,
 ) -> Struct:
     stage_bytes = MAX_STAGE_COUNT * SLOT_STAGE_BYTES + width
     candidate_count = CANDIDATE_THRESHOLD + query_count * LEAF_ROWS
@@ -277,6 +282,7 @@ def _allocate_workspace(
         slot_table=table,
         coarse_queries=COARSE_QUERY.allocate(coarse_count * query_count),
         coarse_codes=allocate_aligned(coarse_count * query_count * width, np.int8),
+        query_components=allocate_aligned(sites_count * query_count, np.int32),
     )
     return create_struct(
         WORKSPACE,
@@ -295,8 +301,6 @@ def _allocate_workspace(
         is_first_segment=True,
         best_candidates=allocate_aligned(query_count, np.int32),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
-        query_components=allocate_aligned(query_count, np.int32),
-        query_order=allocate_aligned(query_count, np.int32),
         component_ends=allocate_aligned(plane_column_count, np.int32),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
         slot_numbers=np.arange(query_count + 16, dtype=np.int32),

@@ -86,7 +86,9 @@ def _select_balls(
             column = first + find_first_bit(mask)
             mask &= mask - 1
             words[column] |= bit
-            scores[column], is_any = INFINITY, True
+            is_any = True
+            if round_index != LAST_ROUND:
+                scores[column] = INFINITY
     return is_any
 
 
@@ -264,12 +266,18 @@ def list_cells(search: StructPointer) -> int:
 def list_members(search: StructPointer, active: StructPointer, members: Pointer) -> int:
     """Write the cell's member queries that still need work, and return their number."""
     words, count = _get_members(search, search.schedule.round_index, 0) + active.column, int64(0)
+    scores, radius = search.shared.center_scores + active.column, search.shared.radii[active.column]
     for word_index in range(count_words(search)):
         mask = words[word_index * search.column_count]
         while mask:
-            members[count] = search.shared.open_queries[64 * word_index + find_first_bit(mask)]
+            position = 64 * word_index + find_first_bit(mask)
+            members[count] = search.shared.open_queries[position]
             mask &= mask - 1
             query = search.queries[members[count]]
             needs_rows = (search.is_seed_only == 0) | (query.row_id < 0)
+            if search.schedule.round_index == LAST_ROUND:  # The bound may have fallen since.
+                score = scores[position * search.column_count]
+                reach = radius + (query.bound + query.center_error)
+                needs_rows &= (score <= reach * reach) | (score == INFINITY)  # or was deferred
             count += needs_rows & (query.bound >= 0)
     return int(count)

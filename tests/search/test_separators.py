@@ -8,6 +8,7 @@ from numpy.testing import assert_array_equal
 
 from refbank.banks.layout import train_router
 from refbank.search import ExactIndex, compute_distances, search_indexes
+from refbank.search.cpu.format.scope import get_scopes
 from refbank.search.cpu.indexing import component_cells
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.simulation.mixture import PROFILES, Mixture
@@ -91,6 +92,27 @@ def test_query_sample_prunes_the_cells_of_other_shards(bank, search_by_brute_for
         search_indexes(indexes, patches[10:40])
         scan_counts.append(collect_counters()["leaf_scans"])
     assert scan_counts[0] < scan_counts[1]
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_shards_with_equal_and_with_different_sites_are_exact(
+    bank, search_by_brute_force, thread_count
+):
+    rows, row_ids = bank[0], np.arange(ROW_COUNT)
+    noise = np.random.default_rng(0).standard_normal(rows[::80].shape, np.float32)
+    patches = np.concatenate([bank[1], rows[::80] + noise / 30])
+    shards = train_router(rows, 3, 1).assign_shards(rows)
+    indexes = [
+        ExactIndex.build(rows[ids := row_ids[shards == shard]], row_ids=ids, query_sample=sample)
+        for shard, sample in enumerate([rows, rows[::-1], rows])
+    ]
+    (scope,) = get_scopes([subindex for index in indexes for subindex in index._subindexes])
+    assert sum(p.separators is not None for p in scope.partitions) == 3
+    assert scope.sites_count == 2
+    expected = search_by_brute_force(rows, row_ids, patches)
+    for bounds in None, expected[0]:
+        result = search_indexes(indexes, patches, upper_bounds=bounds, thread_count=thread_count)
+        assert_array_equal(result, expected)
 
 
 def test_sample_finds_the_components_that_the_whole_bank_has_room_for(bank, monkeypatch):

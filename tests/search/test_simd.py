@@ -9,6 +9,7 @@ from numpy.testing import assert_array_equal
 from refbank.errors import InvalidInputError
 from refbank.search import has_valid_values
 from refbank.search.cpu.runtime import simd
+from refbank.search.cpu.runtime.leaf_products import compute_query_scale, multiply_leaf
 from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
 from refbank.vectors import convert_to_rows
 
@@ -117,6 +118,27 @@ def test_integer_products_of_extreme_codes(rng, matrix_type, matrix_range, query
         multiply_codes(matrix.astype(matrix_type), queries.astype(query_type), products)
         expected = np.einsum("ijk,qik->qj", matrix, queries) + np.array([[-3], [5], [0]])
         assert_array_equal(products, expected.astype(np.float32))
+
+
+def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
+    @numba.njit
+    def multiply_codes(matrix, values, codes, products):
+        codes[:] = np.rint(values / compute_query_scale(get_pointer(values), len(values), 1e-16))
+        rows, biases = get_pointer(matrix), (np.int32(-128 * codes.sum()),)
+        (sums,) = multiply_leaf(rows, len(codes), (get_pointer(codes),), biases, rows, 0)
+        simd.store_vector(get_pointer(products), simd.convert_to_float(sums))
+
+    products = np.empty(64, np.float32)
+    for axis_count in 16, 32, 48, 256:
+        axes, codes = np.arange(axis_count), np.empty(axis_count, np.int8)
+        for weights in [1, axes & 2, ~axes & 2, axes >= axis_count - 32, axes < 2] * 20:
+            signs = rng.choice([-1, 1], axis_count)
+            values = (signs * weights * rng.uniform(1, 1.02, axis_count)).astype(np.float32)
+            rows = rng.integers(256, size=(64, axis_count), dtype=np.uint8)
+            rows[:2] = 255 * (signs > 0), 255 * (signs < 0)
+            multiply_codes(rows.reshape(64, -1, 4).swapaxes(0, 1).copy(), values, codes, products)
+            assert np.abs(codes).max() >= 15
+            assert_array_equal(products, (rows.astype(np.int64) - 128) @ codes)
 
 
 @pytest.mark.parametrize("value", [0, -1e16, 1.0000001e16, -2e16, np.inf, -np.inf, np.nan, -np.nan])

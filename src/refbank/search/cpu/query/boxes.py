@@ -37,6 +37,8 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
+# A k-d tree rarely splits a later axis, so a box spans nearly the whole cell there.
+TESTED_AXES = 8
 SEED_LEAF_COUNT = 3
 SEED_PREFETCH_BYTES = 2560
 # A query needs no seed if it has a row within this fraction of its distance to the center.
@@ -58,6 +60,13 @@ def count_group_blocks(chunk: StructPointer) -> int:
 
 
 @compile_inline
+def prefetch_boxes(block: Pointer) -> None:
+    """Prefetch what `measure_boxes` reads of `block`."""
+    prefetch_bytes(block, TESTED_AXES * 8 * BOX_LANES)
+    prefetch_bytes(block + PANEL_AXES * 2 * BOX_LANES, 8 * BOX_LANES)
+
+
+@compile_inline
 def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector:
     """Return the squared distances from a projected query to the 16 boxes of `block`."""
     bounds = block + PANEL_AXES * 2 * BOX_LANES
@@ -65,7 +74,7 @@ def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector
     above = slot.residual_low - load_vector(bounds + BOX_LANES, BOX_LANES)
     gaps = select_maximum(select_maximum(below, above), ZERO)
     even, odd = gaps * gaps, create_zeros(BOX_LANES)
-    for axis in range(PANEL_AXES):
+    for axis in range(TESTED_AXES):
         bounds = block + axis * 2 * BOX_LANES
         nearest = select_maximum(load_vector(bounds, BOX_LANES), point[axis])
         gaps = select_minimum(load_vector(bounds + BOX_LANES, BOX_LANES), nearest) - point[axis]
@@ -164,8 +173,8 @@ def scan_chunk(
                 group_slots, workspace.slot_numbers, group_masks, 1 << lane, slot_count
             )
             if not (has_planes or is_boxless(chunk, partition.cells[cell_index])):
-                upcoming = leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE
-                prefetch_bytes(upcoming, 4 * BOX_BLOCK_SIZE if groups else 0)
+                if groups:
+                    prefetch_boxes(leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE)
                 block = leaf_boxes + lane * BOX_BLOCK_SIZE
                 added_count, visitor_count = _queue_leaves(
                     workspace, block, count, visit, visitor_count

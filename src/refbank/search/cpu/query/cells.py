@@ -13,13 +13,13 @@ from refbank.search.cpu.format.layout import (
 )
 from refbank.search.cpu.format.planes import bound_groups
 from refbank.search.cpu.format.projection import (
+    ABSOLUTE_MARGIN,
     ROUND_UP,
     TILE_ROWS,
     ZERO,
     balance_coordinates,
     compute_norm_bound,
     compute_score_term,
-    find_largest_magnitude,
     project_rows,
     quantize_values,
 )
@@ -27,6 +27,7 @@ from refbank.search.cpu.query.boxes import (
     count_group_blocks,
     is_boxless,
     measure_boxes,
+    prefetch_boxes,
     scan_chunk,
     seed_slots,
 )
@@ -45,7 +46,7 @@ from refbank.search.cpu.runtime.compiler import (
     compile_inline,
 )
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
-from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT
+from refbank.search.cpu.runtime.leaf_products import compute_query_scale
 from refbank.search.cpu.runtime.simd import (
     compare_at_most,
     load_vector,
@@ -114,7 +115,7 @@ def _add_slot(
             coordinates + first_axis,
             get_slot_stage(workspace, cell, stage, slot_index),
         )
-        scale = find_largest_magnitude(values, axis_count) / np.float32(QUERY_CODE_LIMIT)
+        scale = compute_query_scale(values, axis_count, ABSOLUTE_MARGIN)
         codes = get_slot_codes(record)
         code_sum, stage_square, error = quantize_values(values, axis_count, scale, codes)
         record.factor, record.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
@@ -235,5 +236,5 @@ def prefetch_cell(search: StructPointer, active: StructPointer, following: Struc
             if segment_index == 0 or not is_boxless(chunk, partition.cells[cell_index]):
                 # The box of an only group is not needed at home, unlike those of its leaves.
                 start = chunk.box_start + BOX_BLOCK_SIZE * (chunk.group_count == 1)
-                prefetch_bytes(segment.boxes + start, 4 * BOX_BLOCK_SIZE)
+                prefetch_boxes(segment.boxes + start)
     prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)

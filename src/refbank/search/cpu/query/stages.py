@@ -20,7 +20,8 @@ from refbank.search.cpu.query.workspace import (
     get_slot_stage,
 )
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.products import STEP_BYTES, multiply_tile
+from refbank.search.cpu.runtime.leaf_products import multiply_leaf
+from refbank.search.cpu.runtime.products import STEP_BYTES
 from refbank.search.cpu.runtime.simd import (
     PREFETCH_UNIT_BYTES,
     Vector,
@@ -84,9 +85,7 @@ def _scan_tile(
     """Write the result of `_test_rows` for each of `slots` to `masks`, and return their sum."""
     records = map_tuple(_get_record, slots, stage)
     codes, biases = map_tuple(get_slot_codes, records), map_tuple(_get_bias, records)
-    products = multiply_tile(
-        stage.codes, LEAF_ROWS, stage.axis_count, codes, biases, target, prefetch_step
-    )
+    products = multiply_leaf(stage.codes, stage.axis_count, codes, biases, target, prefetch_step)
     results, total = map_tuple(_test_rows, slots, records, products, stage), 0
     for index in range(len(results)):
         masks[index] = results[index]

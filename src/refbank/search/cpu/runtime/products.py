@@ -34,6 +34,17 @@ STEP_BYTES = 16
 _SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET in ("avx512_vnni", "arm_dot_product") else 8
 _REGISTER = ir.VectorType(INT32, REGISTER_LANES)
 _SIGN_BITS = _REGISTER([0x80808080 - 2**32] * REGISTER_LANES)  # -128 in every byte
+_WORDS = ir.VectorType(INT16, 2 * REGISTER_LANES)
+
+
+def emit_byte_products(builder: Any, first: Any, second: Any) -> Any:
+    """Return AVX2's 16-bit sums of the products of two unsigned and two signed bytes."""
+    operands = (builder.bitcast(value, ir.VectorType(INT8, 32)) for value in (first, second))
+    return emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", _WORDS, *operands)
+
+
+def emit_widening_add(builder: Any, sums: Any, words: Any) -> Any:
+    return _emit_multiply_add(builder, sums, words, _WORDS([1] * _WORDS.count), 16)
 
 
 def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
@@ -50,17 +61,15 @@ def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: i
     if INSTRUCTION_SET == "arm_dot_product" and bits == 8:
         name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
         return emit_call(builder, name, _REGISTER, sums, first, second)
-    word_type = ir.VectorType(INT16, 2 * REGISTER_LANES)
     if INSTRUCTION_SET == "avx2":
         if bits == 8:
-            first = emit_call(builder, "llvm.x86.avx2.pmadd.ub.sw", word_type, first, second)
-            second = word_type([1] * word_type.count)
+            return emit_widening_add(builder, sums, emit_byte_products(builder, first, second))
         products = emit_call(builder, "llvm.x86.avx2.pmadd.wd", _REGISTER, first, second)
         return builder.add(sums, products)
     word_pairs = [(first, second)]
     if bits == 8:
-        first, second = builder.bitcast(first, word_type), builder.bitcast(second, word_type)
-        eight = word_type([8] * word_type.count)
+        first, second = builder.bitcast(first, _WORDS), builder.bitcast(second, _WORDS)
+        eight = _WORDS([8] * _WORDS.count)
         word_pairs = [
             (builder.lshr(left, eight), builder.ashr(right, eight))
             for left, right in (
@@ -68,7 +77,7 @@ def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: i
                 (builder.shl(first, eight), builder.shl(second, eight)),
             )
         ]
-    wide_type = ir.VectorType(INT32, word_type.count)
+    wide_type = ir.VectorType(INT32, _WORDS.count)
     for pair in word_pairs:
         products = builder.mul(*(builder.sext(words, wide_type) for words in pair))
         even, odd = (
@@ -77,6 +86,18 @@ def _emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: i
         )
         sums = builder.add(sums, builder.add(even, odd))
     return sums
+
+
+def _emit_multiply_adds(builder: Any, sums: Any, pairs: list[tuple[Any, Any]]) -> Any:
+    """Add the products of several pairs of bytes, whose sums fit in each 16-bit lane."""
+    if INSTRUCTION_SET != "avx2":
+        for first, second in pairs:
+            sums = _emit_multiply_add(builder, sums, first, second, 8)
+        return sums
+    words = _WORDS(None)
+    for first, second in pairs:
+        words = builder.add(words, emit_byte_products(builder, first, second))
+    return emit_widening_add(builder, sums, words)
 
 
 def _emit_concatenation(builder: Any, vectors: list[Any]) -> Any:
@@ -88,7 +109,7 @@ def _emit_concatenation(builder: Any, vectors: list[Any]) -> Any:
 
 
 @contextmanager
-def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
+def emit_steps(builder: Any, byte_count: Any, step_bytes: int = STEP_BYTES) -> Iterator[Any]:
     """Emit a loop of at least one iteration, and yield the first byte of its step."""
     entry, body, end = builder.block, builder.append_basic_block(), builder.append_basic_block()
     builder.branch(body)
@@ -96,9 +117,15 @@ def _emit_steps(builder: Any, byte_count: Any) -> Iterator[Any]:
     start = builder.phi(INT64)
     start.add_incoming(INT64(0), entry)
     yield start
-    next_start = builder.add(start, INT64(STEP_BYTES))
+    next_start = builder.add(start, INT64(step_bytes))
     start.add_incoming(next_start, builder.block)
-    builder.cbranch(builder.icmp_signed("<", next_start, byte_count), body, end)
+    branch = builder.cbranch(builder.icmp_signed("<", next_start, byte_count), body, end)
+    # Most of these loops have two iterations, which an unrolled loop's prologue would double.
+    module = builder.module
+    option = module.add_metadata(["llvm.loop.unroll.disable"])
+    loop = ir.MDValue(module, [], name=str(len(module.metadata)))
+    loop.operands = loop, option
+    branch.set_metadata("llvm.loop", loop)
     builder.position_at_end(end)
 
 
@@ -109,13 +136,13 @@ def _emit_lane_sum(builder: Any, sums: Any) -> Any:
 def _emit_sign_correction(builder: Any, query: Any, byte_count: Any) -> Any:
     """Return the dot product of the int8 `query` with -128 in every element."""
     sums = cgutils.alloca_once_value(builder, _REGISTER(None))
-    with _emit_steps(builder, byte_count) as start:
+    with emit_steps(builder, byte_count) as start:
         codes = emit_load(builder, builder.gep(query, [start]), _REGISTER)
         builder.store(_emit_multiply_add(builder, builder.load(sums), _SIGN_BITS, codes, 8), sums)
     return _emit_lane_sum(builder, builder.load(sums))
 
 
-def _emit_prefetch_step(builder: Any, cursor: Any, byte_count: Any) -> None:
+def emit_prefetch_step(builder: Any, cursor: Any, byte_count: Any) -> None:
     """Prefetch `byte_count` bytes at the pointer in `cursor`, and advance it."""
     start = builder.bitcast(builder.load(cursor), INT8.as_pointer())
     emit_prefetch(builder, start, byte_count, PREFETCH_UNIT_BYTES)
@@ -170,9 +197,9 @@ def multiply_tile(
         # Each pass over the matrix computes as many sums as fit in registers.
         pass_width = max(1, _SUM_REGISTER_COUNT // len(queries))
         for first in range(0, register_count, pass_width):
-            with _emit_steps(builder, values[2]) as start:
+            with emit_steps(builder, values[2]) as start:
                 if first == 0 and prefetch_start != types.none:
-                    _emit_prefetch_step(builder, prefetch_cursor, values[6])
+                    emit_prefetch_step(builder, prefetch_cursor, values[6])
                 for word_start in range(0, STEP_BYTES, 4):
                     columns = {}
                     for column in range(first, min(first + pass_width, register_count)):
@@ -208,19 +235,18 @@ def multiply_nibbles(typing_context: Any, nibbles: Any, query: Any, half_width: 
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         low_bits, four = (_REGISTER([value] * REGISTER_LANES) for value in (0x0F0F0F0F, 4))
-        sums = [cgutils.alloca_once_value(builder, _REGISTER(None)) for _ in range(2)]
+        sums = cgutils.alloca_once_value(builder, _REGISTER(None))
         halves = values[1], builder.gep(values[1], [values[2]])
-        loop = cgutils.for_range_slice(builder, INT64(0), values[2], INT64(4 * REGISTER_LANES))
-        with loop as (offset, _):
-            packed = emit_load(builder, builder.gep(values[0], [offset]), _REGISTER)
-            shifted = packed, builder.lshr(packed, four)
-            for total, half, bits in zip(sums, halves, shifted, strict=True):
-                codes = emit_load(builder, builder.gep(half, [offset]), _REGISTER)
-                elements = builder.and_(bits, low_bits)
-                builder.store(
-                    _emit_multiply_add(builder, builder.load(total), elements, codes, 8), total
-                )
-        return _emit_lane_sum(builder, builder.add(*map(builder.load, sums)))
+        with emit_steps(builder, values[2], 64) as start:
+            pairs = []
+            for register_start in range(0, 64, 4 * REGISTER_LANES):
+                offset = builder.add(start, INT64(register_start))
+                packed = emit_load(builder, builder.gep(values[0], [offset]), _REGISTER)
+                for half, bits in zip(halves, (packed, builder.lshr(packed, four)), strict=True):
+                    codes = emit_load(builder, builder.gep(half, [offset]), _REGISTER)
+                    pairs.append((builder.and_(bits, low_bits), codes))
+            builder.store(_emit_multiply_adds(builder, builder.load(sums), pairs), sums)
+        return _emit_lane_sum(builder, builder.load(sums))
 
     return types.int32(nibbles, query, types.int64), generate_code
 

@@ -101,10 +101,11 @@ def test_shards_with_equal_and_with_different_sites_are_exact(
     rows, row_ids = bank[0], np.arange(ROW_COUNT)
     noise = np.random.default_rng(0).standard_normal(rows[::80].shape, np.float32)
     patches = np.concatenate([bank[1], rows[::80] + noise / 30])
+    typical = rows[np.linalg.norm(rows, axis=1) < 2]  # Each shard accepts all of these.
     shards = train_router(rows, 3, 1).assign_shards(rows)
     indexes = [
         ExactIndex.build(rows[ids := row_ids[shards == shard]], row_ids=ids, query_sample=sample)
-        for shard, sample in enumerate([rows, rows[::-1], rows])
+        for shard, sample in enumerate([typical, typical[::-1], typical])
     ]
     (scope,) = get_scopes([subindex for index in indexes for subindex in index._subindexes])
     assert sum(p.separators is not None for p in scope.partitions) == 3

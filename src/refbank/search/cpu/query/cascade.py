@@ -59,9 +59,9 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import StructPointer, view_struct
 
-# A round selects its cells, prepares and scans each split cell, and then searches the whole ones.
-# Their tasks are words of 64 queries, tiles of members, groups, and cells. With separators, the
-# nearest round first assigns components, also by words.
+# A round selects its cells. It then prepares and scans each split cell, and searches each range of
+# whole cells. The tasks are words of 64 queries, tiles of members, groups, and cells. With
+# separators, the nearest round first assigns components, also by words.
 START_STEP, ASSIGN_STEP, SELECT_STEP, PREPARE_STEP, SCAN_STEP, WHOLE_STEP = range(6)
 # For each step, the most tasks that a thread claims at once.
 CLAIM_LIMITS = 1, MEMBER_WORDS, MEMBER_WORDS, 16, BOX_LANES, 8
@@ -129,22 +129,23 @@ def _plan_step(search: StructPointer) -> int:
         sort_by_component(search)
         schedule.step = SELECT_STEP
         return int(count_words(search))
-    if schedule.step == WHOLE_STEP:
-        schedule.large_task_count = 0
-        return int(_start_next_round(search))
     if schedule.step == PREPARE_STEP:
-        active, schedule.step = shared.active_cells[schedule.split_index], SCAN_STEP
+        active, schedule.step = shared.active_cells[schedule.cell_start], SCAN_STEP
         if active.is_seed_only or schedule.split_member_count == 0:
             return 0
         return int(count_groups(search.subindexes[active.subindex], active.cell))
     if schedule.step == SELECT_STEP:
-        schedule.cell_count, schedule.split_index = list_cells(search), -1
-    schedule.split_index += 1
-    if schedule.split_index == schedule.split_count:
-        schedule.step = WHOLE_STEP
-        schedule.large_task_count = schedule.large_cell_count - schedule.split_count
-        return int(schedule.cell_count - schedule.split_count)
-    active, schedule.step = shared.active_cells[schedule.split_index], PREPARE_STEP
+        schedule.cell_count, schedule.cell_end = list_cells(search), 0
+    schedule.cell_start = end = start = schedule.cell_end
+    while end < schedule.cell_count and shared.active_cells[end].cost <= schedule.split_cost:
+        end += 1
+    schedule.large_task_count = min(end, schedule.large_cell_count) - start
+    if start == schedule.cell_count:
+        return int(_start_next_round(search))
+    if end > start:
+        schedule.step, schedule.cell_end = WHOLE_STEP, end
+        return int(end - start)
+    active, schedule.step, schedule.cell_end = shared.active_cells[start], PREPARE_STEP, start + 1
     schedule.split_member_count = list_members(search, active, shared.split_members)
     return int(schedule.split_member_count + TILE_ROWS - 1) // TILE_ROWS
 
@@ -156,7 +157,7 @@ def _search_cells(search: StructPointer, start: int, end: int) -> None:
     One loop serves all three, because each further call site of a kernel slows the compilation.
     """
     workspace, shared, schedule = search.workspace, search.shared, search.schedule
-    is_split, cells = schedule.step != WHOLE_STEP, shared.active_cells[schedule.split_index]
+    is_split, cells = schedule.step != WHOLE_STEP, shared.active_cells[schedule.cell_start]
     use_slot_table(workspace, shared.slot_table if is_split else workspace.slot_table)
     for index in range(start, start + 1 if is_split else end):
         if poll_cancellation(search):

@@ -204,15 +204,17 @@ def _copy_cell(source: StructPointer, target: StructPointer) -> None:
 def _order_cells(search: StructPointer, cell_count: int, total_cost: int) -> None:
     """Write `active_cells`: the large ones by descending cost, then the others in storage order.
 
-    Threads then finish together, and most queries have their final bound early.
+    Threads then finish together, and most queries have their final bound early. But in the
+    containing round, the first subindexes must set the bounds that rule out the later ones.
     """
     schedule, cells = search.schedule, search.shared.active_cells
     unordered, thread_count = search.shared.unordered_cells, count_threads(search)
-    split_cost = MAX_SLICED_COST if search.slice_nanoseconds else np.inf
+    split_cost = MAX_SLICED_COST if search.slice_nanoseconds else total_cost
     if thread_count > 1:
         split_cost = min(split_cost, max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST))
     large_cost, count = min(split_cost, max(LARGE_CELL_SHARE * total_cost, MIN_LARGE_COST)), 0
-    schedule.split_count = 0
+    if schedule.round_index == CONTAINING_ROUND:
+        large_cost = total_cost
     for index in range(cell_count):
         if unordered[index].cost > large_cost:
             position, count = count, count + 1
@@ -220,8 +222,7 @@ def _order_cells(search: StructPointer, cell_count: int, total_cost: int) -> Non
                 _copy_cell(cells[position - 1], cells[position])
                 position -= 1
             _copy_cell(unordered[index], cells[position])
-            schedule.split_count += unordered[index].cost > split_cost
-    schedule.large_cell_count = count
+    schedule.large_cell_count, schedule.split_cost = count, split_cost
     for index in range(cell_count):
         if unordered[index].cost <= large_cost:
             _copy_cell(unordered[index], cells[count])

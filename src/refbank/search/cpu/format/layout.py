@@ -155,7 +155,7 @@ SUBINDEX = StructType(
     supports=CPointer(float32),  # [component][cell]; covers every segment
     coarse_number=int64,  # among the search's subindexes with `coarse_bases`, or -1
     coarse_bases=COARSE_BASES,
-    residual_radii=CPointer(float32),  # per cell, with `coarse_bases`; covers every segment
+    residual_radii=CPointer(float32),  # per cell; covers every segment
 )
 HOMES = StructType(
     "Homes",

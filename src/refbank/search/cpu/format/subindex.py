@@ -98,9 +98,7 @@ class Subindex:
         if not separators:
             radii[: len(row_radii)] = row_radii + center_codes.errors
         supports = [segment.supports for segment in self.segments if segment.supports is not None]
-        coarse_bases, residual_radii = self.partition.coarse_bases, np.empty(0, np.float32)
-        if coarse_bases is not None:
-            residual_radii = np.max([s.measure_residual_radii() for s in self.segments], axis=0)
+        residual_radii = np.max([s.measure_residual_radii() for s in self.segments], axis=0)
         return {
             "partition": self.partition.struct,
             "center_codes": center_codes.struct,
@@ -112,7 +110,7 @@ class Subindex:
             "has_separators": separators is not None,
             "separators": separators.struct if separators else Struct(SEPARATORS, []),
             "supports": np.max(supports, axis=0) if supports else np.empty(0, np.float32),
-            "coarse_bases": coarse_bases or Struct(COARSE_BASES, []),
+            "coarse_bases": self.partition.coarse_bases or Struct(COARSE_BASES, []),
             "residual_radii": residual_radii,
         }
 

@@ -124,6 +124,7 @@ def _add_slot(
         )
         squared_norm, squared_error = squared_norm + stage_square, squared_error + error * error
     slot.term = compute_score_term(squared_norm, row.residual_low, row.residual_high)
+    slot.residual_gap = max(row.residual_low - subindex.residual_radii[cell_index], ZERO)
     slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
     update_reach(workspace, cell, slot_index)
     slot.has_offset_codes, slot.seed_row = False, -1

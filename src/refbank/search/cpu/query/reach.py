@@ -10,6 +10,7 @@ from refbank.search.cpu.format.projection import (
     RELATIVE_MARGIN,
     ROUND_UP,
     TWO,
+    ZERO,
 )
 from refbank.search.cpu.query.workspace import get_score_limit, get_slot_stage
 from refbank.search.cpu.runtime.atomics import acquire_lock, release_lock
@@ -57,19 +58,25 @@ def update_box_limit(query: StructPointer, slot: StructPointer) -> None:
 
 @compile_inline
 def update_reach(workspace: StructPointer, cell: StructPointer, slot_index: int) -> None:
-    """Derive the slot's score limit from its query's bound, and copy it to the slot's stages."""
+    """Derive the score limits of the slot and of its stages from its query's bound."""
     slot = workspace.slots[slot_index]
     query = workspace.queries[slot.query]
     if slot.squared_norm > 0:
         error = slot.error + 2 * RELATIVE_MARGIN * slot.norm
         slot.limit = _compute_excess(query, slot) + 2 * error * CODE_NORM_RATIO * slot.cell_radius
         slot.slope = TWO * (slot.norm + slot.error + slot.cell_radius) * ROUND_UP
+        limit, slope = slot.limit, slot.slope
     else:
         reach = query.bound + slot.error
         slot.limit, slot.slope = reach * reach - slot.term, TWO * reach
+        # The coordinates' errors multiply only the part of the distance within the subspace.
+        square, gap = query.bound * query.bound, slot.residual_gap
+        inner_bound = np.sqrt(max(square - gap * gap, ZERO))
+        limit = square + slot.error * (TWO * inner_bound + slot.error) - slot.term
+        slope = TWO * (inner_bound + slot.error)
     for stage in range(cell.stage_count):
         record = get_slot_stage(workspace, cell, stage, slot_index)
-        record.limit, record.slope = slot.limit, slot.slope
+        record.limit, record.slope = limit, slope
 
 
 @compile_inline

@@ -90,7 +90,8 @@ def _select_rows(
         workspace.slots[slot_index],
         _compute_scores(workspace, cell, block, slot_index, sums),
     )
-    limit, seed_lane = get_score_limit(slot, leaf.error), slot.seed_row - leaf.row_start
+    record = get_slot_stage(workspace, cell, 0, slot_index)
+    limit, seed_lane = get_score_limit(record, leaf.error), slot.seed_row - leaf.row_start
     seed_mask = workspace.is_first_segment << seed_lane if 0 <= seed_lane < LEAF_ROWS else 0
     return int(compare_at_most(scores, limit) & ~seed_mask)
 

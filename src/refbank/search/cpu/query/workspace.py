@@ -70,6 +70,7 @@ SLOT = StructType(
     term=float32,
     residual_low=float32,
     residual_high=float32,
+    residual_gap=float32,  # No row of the cell is nearer than this outside the subspace.
     error=float32,  # of the int8 coordinates
     box_error=float32,  # of the float32 coordinates
     norm=float32,  # of the offset from the center
@@ -82,6 +83,7 @@ SLOT = StructType(
     has_offset_codes=int32,  # whether `slot_offsets` and the nibble fields are set
 )
 # All that one stage of a scan reads of a slot. The int8 codes of the stage's axes follow it.
+# Its `limit` and `slope` hold only for errors within the cell's subspace.
 SLOT_STAGE = StructType(
     "SlotStage", factor=float32, bias=int32, tail_factor=float32, limit=float32, slope=float32
 )

@@ -37,8 +37,7 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
-# A k-d tree rarely splits a later axis, so a box spans nearly the whole cell there.
-TESTED_AXES = 8
+MIN_BOX_AXES = 8
 SEED_LEAF_COUNT = 3
 SEED_PREFETCH_BYTES = 2560
 # A query needs no seed if it has a row within this fraction of its distance to the center.
@@ -60,9 +59,15 @@ def count_group_blocks(chunk: StructPointer) -> int:
 
 
 @compile_inline
-def prefetch_boxes(block: Pointer) -> None:
+def count_box_axes(cell: StructPointer) -> int:
+    """A leaf of a low rank spans nearly the whole cell along the later principal axes."""
+    return MIN_BOX_AXES if cell.basis_start >= 0 and cell.stage_count == 1 else PANEL_AXES
+
+
+@compile_inline
+def prefetch_boxes(block: Pointer, cell: StructPointer) -> None:
     """Prefetch what `measure_boxes` reads of `block`."""
-    prefetch_bytes(block, TESTED_AXES * 8 * BOX_LANES)
+    prefetch_bytes(block, count_box_axes(cell) * 8 * BOX_LANES)
     prefetch_bytes(block + PANEL_AXES * 2 * BOX_LANES, 8 * BOX_LANES)
 
 
@@ -74,7 +79,9 @@ def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector
     above = slot.residual_low - load_vector(bounds + BOX_LANES, BOX_LANES)
     gaps = select_maximum(select_maximum(below, above), ZERO)
     even, odd = gaps * gaps, create_zeros(BOX_LANES)
-    for axis in range(TESTED_AXES):
+    for axis in range(PANEL_AXES):
+        if axis == MIN_BOX_AXES == slot.box_axis_count:
+            break
         bounds = block + axis * 2 * BOX_LANES
         nearest = select_maximum(load_vector(bounds, BOX_LANES), point[axis])
         gaps = select_minimum(load_vector(bounds + BOX_LANES, BOX_LANES), nearest) - point[axis]
@@ -147,6 +154,7 @@ def scan_chunk(
         segment.group_leaves + chunk.group_start,
         segment.leaves[chunk.leaf_start],
     )
+    cell = partition.cells[cell_index]
     visit_count = visitor_count = int64(0)
     for block_index in range(group_start >> 4, (group_end + BOX_LANES - 1) >> 4):
         groups, plane_bounds = 0, workspace.group_bounds + block_index * slot_count * BOX_LANES
@@ -172,9 +180,9 @@ def scan_chunk(
             count = select_by_mask(
                 group_slots, workspace.slot_numbers, group_masks, 1 << lane, slot_count
             )
-            if not (has_planes or is_boxless(chunk, partition.cells[cell_index])):
+            if not (has_planes or is_boxless(chunk, cell)):
                 if groups:
-                    prefetch_boxes(leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE)
+                    prefetch_boxes(leaf_boxes + find_first_bit(groups) * BOX_BLOCK_SIZE, cell)
                 block = leaf_boxes + lane * BOX_BLOCK_SIZE
                 added_count, visitor_count = _queue_leaves(
                     workspace, block, count, visit, visitor_count

@@ -24,6 +24,7 @@ from refbank.search.cpu.format.projection import (
     quantize_values,
 )
 from refbank.search.cpu.query.boxes import (
+    count_box_axes,
     count_group_blocks,
     is_boxless,
     measure_boxes,
@@ -90,6 +91,7 @@ def _add_slot(
     slot.residual_low = row.residual_low * box_scale
     slot.residual_high = row.residual_high * box_scale
     slot.box_scale, slot.box_error = box_scale, row.error * box_scale
+    slot.box_axis_count = count_box_axes(cell)
     update_box_limit(workspace.queries[slot.query], slot)
     point = workspace.slot_points + slot_index * PANEL_AXES
     mask = int(search.schedule.round_index == HOME_ROUND)  # No box rules out a query's home.
@@ -237,5 +239,5 @@ def prefetch_cell(search: StructPointer, active: StructPointer, following: Struc
             if segment_index == 0 or not is_boxless(chunk, partition.cells[cell_index]):
                 # The box of an only group is not needed at home, unlike those of its leaves.
                 start = chunk.box_start + BOX_BLOCK_SIZE * (chunk.group_count == 1)
-                prefetch_boxes(segment.boxes + start)
+                prefetch_boxes(segment.boxes + start, partition.cells[cell_index])
     prefetch_bytes(partition.centers + cell_index * partition.width, 4 * partition.width)

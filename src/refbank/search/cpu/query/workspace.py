@@ -66,6 +66,7 @@ SLOT = StructType(
     slope=float32,
     box_limit=float32,  # the largest squared distance of a box within reach
     box_scale=float32,  # of the point that is compared with boxes; below 1 for a very far query
+    box_axis_count=int32,
     cell_radius=float32,
     term=float32,
     residual_low=float32,

@@ -132,7 +132,7 @@ def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
     for axis_count in 16, 32, 48, 256:
         axes, codes = np.arange(axis_count), np.empty(axis_count, np.int8)
         for weights in [1, axes & 2, ~axes & 2, axes >= axis_count - 32, axes < 2] * 20:
-            signs = rng.choice([-1, 1], axis_count)
+            signs = np.where(rng.random(axis_count) < rng.choice([0, 0.5, 1]), -1, 1)
             values = (signs * weights * rng.uniform(1, 1.02, axis_count)).astype(np.float32)
             rows = rng.integers(256, size=(64, axis_count), dtype=np.uint8)
             rows[:2] = 255 * (signs > 0), 255 * (signs < 0)

@@ -50,17 +50,14 @@ def test_patch_straight_above_a_row_keeps_its_cell(scale, offset, noise):
             assert (result[0] <= bounds).all()
 
 
-@pytest.mark.parametrize("is_added", [False, True])
 @pytest.mark.parametrize("scale", [1, 1e-12, 1e15])
-def test_patch_above_and_beside_a_row_finds_it(scale, is_added):
-    """The codes' errors count in proportion to the distance within the subspace."""
+def test_patch_above_and_beside_an_added_row_finds_it(scale):
+    """The codes' errors count with the distance within the subspace. No added row is a seed."""
     index, rows, normals = build_bank(scale, 0, 0)
-    inner_offsets = 0.2 * (rows - rows[np.arange(len(rows)) ^ 1])
-    if is_added:
-        rows, normals, inner_offsets = rows[::3], normals[::3], inner_offsets[::3]
-        rows = (rows + 0.5 * normals).astype(np.float32)
-        index = index.update(rows, index.row_count + np.arange(len(rows)), [])
-    for height in 0, 0.3, 1.5:
+    inner_offsets = (rows - rows[np.arange(len(rows)) ^ 1])[::3]
+    rows, normals = (rows + 0.5 * normals).astype(np.float32)[::3], normals[::3]
+    index = index.update(rows, index.row_count + np.arange(len(rows)), [])
+    for height in 0, 0.1, 1.5:
         patches = (rows + height * normals + inner_offsets).astype(np.float32)
         bounds = compute_distances(patches, rows)
         assert (search_indexes([index], patches, upper_bounds=bounds)[0] <= bounds).all()

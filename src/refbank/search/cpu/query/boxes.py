@@ -79,13 +79,12 @@ def measure_boxes(block: Pointer, point: Pointer, slot: StructPointer) -> Vector
     above = slot.residual_low - load_vector(bounds + BOX_LANES, BOX_LANES)
     gaps = select_maximum(select_maximum(below, above), ZERO)
     even, odd = gaps * gaps, create_zeros(BOX_LANES)
-    for axis in range(PANEL_AXES):
-        if axis == MIN_BOX_AXES == slot.box_axis_count:
-            break
-        bounds = block + axis * 2 * BOX_LANES
-        nearest = select_maximum(load_vector(bounds, BOX_LANES), point[axis])
-        gaps = select_minimum(load_vector(bounds + BOX_LANES, BOX_LANES), nearest) - point[axis]
-        even, odd = odd, even + gaps * gaps
+    for first in range(0, slot.box_axis_count, MIN_BOX_AXES):
+        for index in range(MIN_BOX_AXES):
+            bounds, value = block + (first + index) * 2 * BOX_LANES, point[first + index]
+            nearest = select_maximum(load_vector(bounds, BOX_LANES), value)
+            gaps = select_minimum(load_vector(bounds + BOX_LANES, BOX_LANES), nearest) - value
+            even, odd = odd, even + gaps * gaps
     return even + odd
 
 

@@ -68,7 +68,7 @@ class Screen:
 
     def __init__(self, ledger, rule):
         self._ledger, self._rule, self._reference = ledger, rule, None
-        self.influences = collections.defaultdict(ScreeningState)
+        self.states = collections.defaultdict(ScreeningState)
 
     @contextlib.contextmanager
     def _apply_rule(self):
@@ -85,16 +85,16 @@ class Screen:
     def find_hold_reason(self, station_index, vectors):
         if self._reference is None:
             return None
-        influence, accepted = self.influences[station_index], self._ledger.get_accepted()
+        state, accepted = self.states[station_index], self._ledger.get_accepted()
         with self._apply_rule():
-            assessment = assess_upload(self._reference, vectors, vectors[:0], influence)
+            assessment = assess_upload(self._reference, vectors, vectors[:0], state)
             if assessment.cost > 0:
                 own_rows = accepted.sample_station(station_index)
-                assessment = assess_upload(self._reference, vectors, own_rows, influence)
-        outcome = charge_upload(influence, assessment, vectors.data.hex()[:64], accepted.cost_limit)
+                assessment = assess_upload(self._reference, vectors, own_rows, state)
+        outcome = charge_upload(state, assessment, vectors.data.hex()[:64], accepted.cost_limit)
         if isinstance(outcome, str):
             return outcome
-        self.influences[station_index] = outcome
+        self.states[station_index] = outcome
         return None
 
 
@@ -118,7 +118,7 @@ def count_admitted_faults(ledger, screen, rng, patches, counts):
     """A known and a new station send each fault once whole, and in 40 uploads of 16 rows."""
     for (fault, apply_fault), station_index in itertools.product(FAULTS.items(), (0, 13)):
         faulty_rows = apply_fault(rng, patches)
-        influence = screen.influences.pop(station_index, None)
+        state = screen.states.pop(station_index, None)
         counts[fault, "uploads"] += 1
         counts[fault, "passed"] += screen.find_hold_reason(station_index, faulty_rows) is None
         with ledger.undo_uploads():
@@ -126,7 +126,7 @@ def count_admitted_faults(ledger, screen, rng, patches, counts):
                 if screen.find_hold_reason(station_index, rows) is None:
                     ledger.add_upload(station_index, rows)
                     counts[fault, "small rows"] += len(rows)
-        screen.influences[station_index] = influence or ScreeningState()
+        screen.states[station_index] = state or ScreeningState()
 
 
 def simulate_bank(job):
@@ -150,7 +150,7 @@ def simulate_bank(job):
                 counts[rule]["syncs"] += 1
                 if reason := screen.find_hold_reason(station_index, vectors):
                     counts[rule]["held"] += 1
-                    screen.influences[station_index] = ScreeningState(is_approved=True)
+                    screen.states[station_index] = ScreeningState(is_approved=True)
                     if rule == "default":
                         print(f"  {job[:3]} round {round_index}, {kind}, {len(vectors)}: {reason}")
             ledger.add_upload(station_index, vectors)

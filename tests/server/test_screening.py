@@ -1,4 +1,4 @@
-"""Screening on a running cluster: every node sees the same accepted rows and influences."""
+"""Screening on a running cluster: every node sees the same accepted rows and costs."""
 
 import asyncio
 import itertools
@@ -77,7 +77,7 @@ def test_concurrent_small_uploads_share_one_limit(admin_client, upload_rows):
 def test_a_signed_resend_neither_approves_its_station_nor_resets_its_sum(nodes, create_rows):
     async def resend_and_read_state():
         node, rows = nodes[0], create_rows(5, 1)
-        key, state = keys.format_influence_key("p", "s"), ScreeningState(cost=20.0, digest="a")
+        key, state = keys.format_screening_key("p", "s"), ScreeningState(cost=20.0, digest="a")
         await node.coordinator.transact(puts={key: msgspec.json.encode(state)})
         contribution_id = compute_contribution_id("p", "s", compute_vectors_digest(rows))
         signature = SigningKey("secret").sign_message("receipt", contribution_id.encode())

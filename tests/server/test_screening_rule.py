@@ -35,11 +35,11 @@ def create_accepted(uploads, capacity=20_000):
     return AcceptedRows(table, np.concatenate([v for _, v in uploads]).__getitem__, capacity)
 
 
-def screen_upload(uploads, station_index, vectors, influence=None):
-    accepted, influence = create_accepted(uploads), influence or ScreeningState()
+def screen_upload(uploads, station_index, vectors, state=None):
+    accepted, state = create_accepted(uploads), state or ScreeningState()
     own_rows = accepted.sample_station(station_index)
-    assessment = assess_upload(accepted.fit_reference(), vectors, own_rows, influence)
-    return charge_upload(influence, assessment, str(len(uploads)), accepted.cost_limit)
+    assessment = assess_upload(accepted.fit_reference(), vectors, own_rows, state)
+    return charge_upload(state, assessment, str(len(uploads)), accepted.cost_limit)
 
 
 def is_held(*arguments):
@@ -76,21 +76,21 @@ def test_faulty_uploads_are_held_and_healthy_uploads_pass(profile, station_count
 @pytest.mark.parametrize("station_index", [0, 1])
 def test_faulty_rows_in_small_uploads_are_bounded(station_index):
     """The faulty rows that pass must not become the measure of the next upload."""
-    uploads, influence = sample_uploads(Mixture("overlapping", 0), 1), ScreeningState()
+    uploads, state = sample_uploads(Mixture("overlapping", 0), 1), ScreeningState()
     for seed in range(20):
         faulty = RNG(seed).standard_normal((8, 256), np.float32)
-        if not isinstance(outcome := screen_upload(uploads, station_index, faulty, influence), str):
-            uploads, influence = [*uploads, (station_index, faulty)], outcome
+        if not isinstance(outcome := screen_upload(uploads, station_index, faulty, state), str):
+            uploads, state = [*uploads, (station_index, faulty)], outcome
     assert len(uploads) == 1 + 4
     assert "earlier uploads" in outcome
 
 
 def test_resend_is_charged_once_and_healthy_uploads_repay_the_cost():
-    influence = charge_upload(ScreeningState(), Assessment(20, "far"), "a", 32)
-    assert charge_upload(influence, Assessment(20, "far"), "a", 32) == influence
-    assert isinstance(charge_upload(influence, Assessment(20, "far"), "b", 32), str)
-    assert charge_upload(influence, Assessment(-5, ""), "b", 1).cost == 15
-    assert charge_upload(influence, Assessment(-50, ""), "b", 32) == ScreeningState()
+    state = charge_upload(ScreeningState(), Assessment(20, "far"), "a", 32)
+    assert charge_upload(state, Assessment(20, "far"), "a", 32) == state
+    assert isinstance(charge_upload(state, Assessment(20, "far"), "b", 32), str)
+    assert charge_upload(state, Assessment(-5, ""), "b", 1).cost == 15
+    assert charge_upload(state, Assessment(-50, ""), "b", 32) == ScreeningState()
 
 
 def test_faulty_first_contributor_is_outvoted():

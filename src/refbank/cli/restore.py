@@ -39,7 +39,6 @@ from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
-from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Credential, Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import encode_digests
@@ -209,9 +208,7 @@ def run_restore_command(
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
     index = undelete_entries(read_backup_index(directory), undelete or (), skip or ())
     with open_client(config) as client:
-        if index.cluster and index.cluster.cluster_id == get_cluster_id(
-            client.fetch_cluster_identity()
-        ):
+        if index.cluster and index.cluster.cluster_id == client.fetch_cluster_identity().cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")
         remaining = {entry.part_type.name: entry for entry in index.entries}
         for name in (part_type.name for part_type in client.list_part_types()):

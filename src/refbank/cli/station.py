@@ -103,11 +103,6 @@ def _print_explanation(explanation: Explanation) -> None:
         fields |= {
             "Row's station": contribution.receipt.station_id,
             "Row's contribution": contribution.receipt.contribution_id,
-            "Row's batch": contribution.origin and contribution.origin.batch_id,
-            "Row's part": contribution.origin and contribution.origin.part_id,
-            "Row's patch": contribution.origin and contribution.origin.patch_index,
-            "Row withdrawn": explanation.verdict.nearest_vector_id
-            in contribution.withdrawn_vector_ids,
             "Row acknowledged": format_time(contribution.receipt.acknowledged_at),
         }
         if (origin := contribution.origin) is not None:

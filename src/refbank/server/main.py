@@ -40,8 +40,8 @@ from refbank.system.sockets import create_listener
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
-# Tells the process that replaces an outvoted one not to serve merely because no peer answers.
-_OUTVOTED_VARIABLE = "REFBANK_OUTVOTED"
+# Tells the process that replaces a superseded one not to serve merely because no peer answers.
+_SUPERSEDED_VARIABLE = "REFBANK_SUPERSEDED"
 
 
 def _configure_process() -> None:
@@ -101,7 +101,7 @@ async def _run_until_stopped(
     with contextlib.suppress(asyncio.CancelledError):
         await running
     if node.identity.is_superseded:
-        os.environ[_OUTVOTED_VARIABLE] = "1"
+        os.environ[_SUPERSEDED_VARIABLE] = "1"
 
 
 async def _serve_requests(config: NodeConfig) -> bool:
@@ -111,7 +111,7 @@ async def _serve_requests(config: NodeConfig) -> bool:
     loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
-    gate = Gate(config, was_refused=os.environ.pop(_OUTVOTED_VARIABLE, None) is not None)
+    gate = Gate(config, was_refused=os.environ.pop(_SUPERSEDED_VARIABLE, None) is not None)
     with create_listener(config.listen_host, urlsplit(config.member.url).port or 0) as listener:
         async with _serve_application(config, listener, gate.create_application()):
             await run_until_first_ends(gate.wait_until_passed(), stop_requested.wait())

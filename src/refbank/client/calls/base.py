@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
 
@@ -21,6 +23,17 @@ def create_message(message_type: type[T], **fields: Any) -> T:
         return msgspec.convert(values, message_type)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid argument in {values!r:.300}: {error}") from error
+
+
+@contextlib.contextmanager
+def explain_missing_endpoint() -> Iterator[None]:
+    """An older node's NotFoundError would read as a missing part type or contribution."""
+    try:
+        yield
+    except NotFoundError as error:
+        if "no endpoint matches" in str(error):
+            raise ConflictError(f"upgrade every node to 0.4.0 or later: {error}") from error
+        raise
 
 
 class BaseCalls:

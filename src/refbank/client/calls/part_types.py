@@ -6,7 +6,7 @@ import asyncio
 import time
 from typing import Any, TypeVar
 
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
@@ -33,13 +33,8 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
     async def _request_change(
         self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any
     ) -> T:
-        """Like `_request`. An older node's NotFoundError would read as a missing part type."""
-        try:
+        with explain_missing_endpoint():
             return await self._request(method, path, response_type, timeout_seconds, **options)
-        except NotFoundError as error:
-            if "no endpoint matches" in str(error):
-                raise ConflictError(f"upgrade every node to 0.4.0 or later: {error}") from error
-            raise
 
     async def create_part_type(
         self,

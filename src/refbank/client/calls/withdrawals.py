@@ -6,9 +6,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.ledger import LedgerCalls
-from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.origins import Approval
@@ -21,22 +20,14 @@ from refbank.protocol.withdrawals import (
 )
 
 
-def _explain_old_node(error: NotFoundError) -> Exception:
-    if "no endpoint matches" in str(error):
-        return ConflictError("cannot withdraw rows before every node runs release 0.4.0 or later")
-    return error
-
-
 class WithdrawalCalls(LedgerCalls):
     async def find_approval(
         self, part_type: str, vector_id: int, *, timeout_seconds: float = TIMEOUT
     ) -> ApprovalSelection:
-        """Return the acknowledged rows that were approved together with `vector_id`."""
+        """Return the acknowledged or held rows that were approved together with `vector_id`."""
         path = format_path(part_type, "vectors", int(vector_id), "approval")
-        try:
+        with explain_missing_endpoint():
             return await self._request("GET", path, ApprovalSelection, timeout_seconds)
-        except NotFoundError as error:
-            raise _explain_old_node(error) from None
 
     async def withdraw_rows(
         self,
@@ -60,12 +51,10 @@ class WithdrawalCalls(LedgerCalls):
                 contributions=list(contributions[start : start + size]),
                 approval=msgspec.to_builtins(approval),
             )
-            try:
+            with explain_missing_endpoint():
                 result = await self._request_ledger(
                     part_type, "POST", path, WithdrawalResult, timeout_seconds, message=message
                 )
-            except NotFoundError as error:
-                raise _explain_old_node(error) from None
             total.contribution_ids.extend(result.contribution_ids)
             total.held_ids.extend(result.held_ids)
         return total

@@ -36,14 +36,14 @@ HOLDS = "holds/"  # while present, the part type's tail does not grow
 
 REVIEWS = "reviews/"  # everything about held and rejected uploads
 HELD_UPLOADS = "reviews/held/"
-INFLUENCES = "reviews/influences/"  # what screening remembers of a station
+SCREENING_STATES = "reviews/influences/"  # what screening remembers of a station
 
 
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
     named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
     reviews = [f"{REVIEWS}{kind}/" for kind in ("rejected", "sequences", "quotas", "withdrawals")]
-    nested = (TAILS, HELD_UPLOADS, INFLUENCES, UNMATCHED_RETRACTIONS, *reviews)
+    nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
 
@@ -101,8 +101,8 @@ def format_reservation_key(part_type: str, station_id: str, sequence: int) -> st
     return f"{REVIEWS}sequences/{part_type}/{station_id}/{sequence}"
 
 
-def format_influence_key(part_type: str, station_id: str) -> str:
-    return f"{INFLUENCES}{part_type}/{station_id}"
+def format_screening_key(part_type: str, station_id: str) -> str:
+    return f"{SCREENING_STATES}{part_type}/{station_id}"
 
 
 def format_quota_key(part_type: str, station_id: str) -> str:

@@ -68,7 +68,7 @@ class KnownUploads:
 
 @dataclass(frozen=True)
 class Screening:
-    suspicion: str | None  # None: the upload has passed
+    hold_reason: str | None  # None: the upload has passed
 
 
 class Step(enum.Enum):
@@ -92,9 +92,9 @@ def create_review_error(review: HeldContribution) -> ReviewError:
 
 def get_hold_reason(known: KnownUploads, screening: Screening) -> str | None:
     """Screening misses most uploads of some faulty cameras, so one finding holds all of them."""
-    if screening.suspicion is None and known.oldest_held_id is not None:
+    if screening.hold_reason is None and known.oldest_held_id is not None:
         return f"the station's earlier upload {known.oldest_held_id} was awaiting a review"
-    return screening.suspicion
+    return screening.hold_reason
 
 
 def decide_upload(

@@ -147,7 +147,7 @@ class Screen:
             return snapshot
 
     async def _assess_upload(
-        self, station_id: str, vectors: Vectors, influence: ScreeningState
+        self, station_id: str, vectors: Vectors, state: ScreeningState
     ) -> tuple[Assessment, _Snapshot] | None:
         """Only an upload that has a cost is compared with the newest and the station's own rows."""
         for is_thorough in (False, True):
@@ -159,30 +159,30 @@ class Screen:
                     self._sample_station, snapshot, station_id
                 )
             assessment = await asyncio.to_thread(
-                assess_upload, snapshot.reference, vectors, own_rows, influence
+                assess_upload, snapshot.reference, vectors, own_rows, state
             )
             if assessment.cost <= 0:
                 break
         return assessment, snapshot
 
     async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
-        """Return the reason to hold the upload, or add its cost to the station's influence."""
-        key = keys.format_influence_key(self._name, station_id := upload.station_id)
+        """Return the reason to hold the upload, or add its cost to the station's ScreeningState."""
+        key = keys.format_screening_key(self._name, station_id := upload.station_id)
         stored, result = await self._coordinator.transact(reads=[key]), None
         while True:
             record = stored.records.get(key)
-            influence = (
+            state = (
                 msgspec.json.decode(record.value, type=ScreeningState)
                 if record
                 else ScreeningState()
             )
-            if not (result := result or await self._assess_upload(station_id, vectors, influence)):
+            if not (result := result or await self._assess_upload(station_id, vectors, state)):
                 return None
             assessment, snapshot = result
-            if assessment.cost <= 0 and influence.cost == 0:
+            if assessment.cost <= 0 and state.cost == 0:
                 return None
             cost_limit = snapshot.accepted.cost_limit
-            outcome = charge_upload(influence, assessment, upload.digest, cost_limit)
+            outcome = charge_upload(state, assessment, upload.digest, cost_limit)
             if isinstance(outcome, str):
                 return outcome + _describe_sole_station(snapshot, station_id)
             stored = await self._coordinator.transact(
@@ -209,7 +209,7 @@ class Screens:
 
 def encode_approval(upload: Upload) -> dict[str, bytes]:
     """Return the record to write with an upload that an administrator has approved."""
-    key = keys.format_influence_key(upload.part_type, upload.station_id)
+    key = keys.format_screening_key(upload.part_type, upload.station_id)
     return {key: msgspec.json.encode(ScreeningState(is_approved=True))}
 
 

@@ -125,26 +125,26 @@ def _assess_against(
 
 
 def assess_upload(
-    reference: Reference, vectors: Vectors, own_rows: Vectors, influence: ScreeningState
+    reference: Reference, vectors: Vectors, own_rows: Vectors, state: ScreeningState
 ) -> Assessment:
     """`own_rows` are accepted rows of the same station. More of them never raise the cost."""
     # The fewer stations there are, the less they show of how stations differ.
     margin = 1 + _MARGIN / reference.sample_count
     assessments = [_assess_against(reference, vectors, own_rows, margin)]
-    if influence.is_approved and (own_reference := Reference.fit([own_rows], is_preliminary=False)):
+    if state.is_approved and (own_reference := Reference.fit([own_rows], is_preliminary=False)):
         assessments.append(_assess_against(own_reference, vectors, own_rows[:0], 1.0))
     return min(assessments, key=lambda assessment: assessment.cost)
 
 
 def charge_upload(
-    influence: ScreeningState, assessment: Assessment, digest: str, cost_limit: float
+    state: ScreeningState, assessment: Assessment, digest: str, cost_limit: float
 ) -> ScreeningState | str:
-    """Return the station's new influence if the upload passes, or else the reason to hold it."""
-    if digest == influence.digest:
-        return influence
-    cost = max(influence.cost + assessment.cost, 0.0)
+    """Return the station's new state if the upload passes, or else the reason to hold it."""
+    if digest == state.digest:
+        return state
+    cost = max(state.cost + assessment.cost, 0.0)
     if assessment.cost > cost_limit:
         return assessment.finding
     if cost > cost_limit and assessment.cost > 0:
         return f"{assessment.finding}, and so were too many rows of the station's earlier uploads"
-    return msgspec.structs.replace(influence, cost=cost, digest=digest if cost else "")
+    return msgspec.structs.replace(state, cost=cost, digest=digest if cost else "")

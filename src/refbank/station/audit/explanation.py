@@ -41,7 +41,7 @@ def _check_history(client: Client, part_type: str, record: VerdictRecord) -> Non
     A restore and a new part type of the same name reuse vector IDs, but never version numbers.
     """
     identity = client.fetch_cluster_identity(timeout_seconds=_TIMEOUT_SECONDS)
-    lineage = [item.cluster_id for item in identity.list_lineage()] if identity else []
+    lineage = [item.cluster_id for item in identity.list_lineage()]
     if record.cluster_id not in (None, *lineage):
         raise NotFoundError(f"the verdict is from another cluster: cluster_id={record.cluster_id}")
     try:

@@ -103,7 +103,12 @@ class TestSharedCluster:
         with pytest.raises(errors.NotFoundError):
             client.score_patches(name, create_vectors(0), version=8)
 
-    def test_spread_shards_give_the_same_answer(self, client, name):
+    @pytest.mark.parametrize("is_name_reused", [False, True])
+    def test_spread_shards_give_the_same_answer(self, client, name, is_name_reused):
+        if is_name_reused:
+            capacity = client.get_part_type(name).capacity
+            client.delete_part_type(name)
+            client.create_part_type(name, DIMENSION, capacity, shard_count=3)
         client.configure_part_type(name, PartTypeSettings(max_shards_per_node=1))
         publish_vectors(client, name, 1)
         publish_vectors(client, name, 2)

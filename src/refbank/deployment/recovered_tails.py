@@ -174,9 +174,8 @@ class TailRecovery:
                 key for key in group if part_type_id not in by_node[key].initialized_names
             ]
             result.unread_node_ids.update(unread_ids)
-            if is_majority(
-                len(unread_ids), len(group)
-            ):  # They alone can have acknowledged an entry.
+            # They alone can have acknowledged an entry.
+            if is_majority(len(unread_ids), len(group)):
                 result.incomplete_part_types.append(name)
             if entries:
                 trusted = self._list_trusted(name, old_records)

@@ -139,6 +139,7 @@ class FanOut:
             digest=manifest.digest,
             threshold=query.threshold,
             extractor_id=query.extractor_id,
+            part_type_id=query.part_type_id,
         )
 
         async def score_rows(

@@ -53,6 +53,7 @@ class RemoteScorer:
         self._refreshed_at = -float("inf")
         self._first_route_lock = asyncio.Lock()
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
+        self._has_other_nodes = len(connection.endpoints) > 1
         self._retry_tokens = _MAX_RETRY_TOKENS
         self.floor: tuple[int, str] | None = None
         self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
@@ -107,7 +108,9 @@ class RemoteScorer:
         if self._route.has_quorum:
             self.confirmation = (self._route.version, read_uptime_seconds())
         # A sole replica may be the next node of a rolling restart, once the other one is back.
-        seconds = ROUTE_LIFETIME_SECONDS / (1 if len(self._route.replicas) > 1 else 5)
+        has_sole_replica = len(self._route.replicas) <= 1
+        self._has_other_nodes |= not has_sole_replica
+        seconds = ROUTE_LIFETIME_SECONDS / (5 if has_sole_replica and self._has_other_nodes else 1)
         # Stations that start together must not refresh together.
         self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
 

@@ -18,7 +18,6 @@ from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
-from refbank.search.cpu.runtime.gil_lease import bind_function
 from refbank.server.network.streams import PythonTlsStream, Stream
 
 # The loader returns the copy that `ssl` uses, unless that one is linked statically.
@@ -60,7 +59,7 @@ class _Library:
         library = ctypes.CDLL(_LIBRARY_NAME)
         for name, signature in _SIGNATURES.items():
             setattr(self, name, ctypes.PYFUNCTYPE(*signature)((name, library)))
-            setattr(self, f"{name}_without_gil", bind_function(library, name))
+            setattr(self, f"{name}_without_gil", ctypes.CFUNCTYPE(*signature)((name, library)))
 
 
 class _OpenSslStream(Stream):
@@ -95,7 +94,7 @@ class _OpenSslStream(Stream):
 
     def read_into(self, buffer: memoryview) -> int:
         self._raise_if_failed()
-        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        address = ctypes.byref(ctypes.c_char.from_buffer(buffer))
         # The first read after an event copies a whole read-ahead from the socket.
         is_short = self._is_continuing and len(buffer) <= _MAX_SHORT_READ_BYTES
         read = self._library.BIO_read if is_short else self._library.BIO_read_without_gil
@@ -108,8 +107,7 @@ class _OpenSslStream(Stream):
 
     def _send_bytes(self, data: bytes) -> int:
         self._raise_if_failed()
-        address = c_void_p.from_buffer(c_char_p(data)).value
-        count: int = self._library.BIO_write_without_gil(self._writer, address, len(data))
+        count: int = self._library.BIO_write_without_gil(self._writer, data, len(data))
         self._check_result(self._writer, count > 0)
         self._raise_if_failed()
         return max(count, 0)

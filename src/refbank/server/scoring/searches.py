@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -11,13 +10,10 @@ import numpy as np
 
 from refbank.errors import RefbankError, UnavailableError
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex
-from refbank.search.cpu.runtime.gil_lease import bind_function
 from refbank.server.scoring.fair_queue import Job
 from refbank.vectors import Distances, VectorIds, Vectors
 
 Scores = tuple[Distances, VectorIds]
-
-_copy_memory = bind_function(ctypes.CDLL(None), "memcpy")
 
 
 class CallAbandonedError(UnavailableError):
@@ -47,24 +43,12 @@ class SearchJob(Job):
         self.workload = self.workload, mode, self.patch_count.bit_length()
 
 
-def _concatenate_patches(jobs: Sequence[SearchJob]) -> Vectors:
-    """`np.concatenate` would keep the lease of the GIL."""
-    shape = sum(job.patch_count for job in jobs), jobs[0].patches.shape[1]
-    result = np.empty(shape, np.float32)
-    address = result.ctypes.data
-    for job in jobs:
-        patches = np.ascontiguousarray(job.patches, np.float32).reshape(job.patch_count, shape[1])
-        _copy_memory(address, patches.ctypes.data, patches.nbytes)
-        address += patches.nbytes
-    return result
-
-
 def search_jobs(jobs: Sequence[SearchJob], cancellation: Cancellation) -> list[Scores]:
     """Several `jobs` have one `merge_key`. No patch's result depends on the other patches."""
     first = jobs[0]
     distances, vector_ids = CPU_BACKEND.search_indexes(
         first.indexes,
-        _concatenate_patches(jobs) if len(jobs) > 1 else first.patches,
+        np.concatenate([job.patches for job in jobs]) if len(jobs) > 1 else first.patches,
         upper_bounds=first.upper_bounds,
         excluded_row_ids=first.excluded_ids,
         top_count=first.top_count,

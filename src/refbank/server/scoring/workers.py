@@ -9,6 +9,8 @@ from __future__ import annotations
 
 import functools
 import logging
+import os
+import select
 import threading
 import time
 from collections.abc import Sequence
@@ -17,10 +19,8 @@ from typing import Protocol, cast
 
 from refbank.errors import RefbankError
 from refbank.search import Cancellation, SearchCancelledError
-from refbank.search.cpu.runtime.gil_lease import use_lease
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
 from refbank.server.concurrency import log_failure
-from refbank.server.network.poller import Poller
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
 from refbank.server.scoring.pinning import Pinning, update_affinities
 from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJob, search_jobs
@@ -31,6 +31,7 @@ _SLICE_SECONDS, _LONG_SLICE_SECONDS = 0.008, 0.025
 _MAX_DEPTH = 16  # of searches on one worker's stack
 # Bounds the events between two slices, so that receiving cannot stop all searches.
 _MAX_EVENT_COUNT, _EVENTS_PER_POLL = 32, 4
+_RECEIVER_SHARE = 0.35  # of the workers, while jobs wait
 
 logger = logging.getLogger(__name__)
 
@@ -86,9 +87,11 @@ class ScoringWorkers:
         self._searches: dict[Batch[Job], _Search] = {}
         self._idle_count, self._is_stopped, self._state = 0, False, _WorkerState()
         self._channels: dict[int, Channel] = {}
-        self._poller = Poller()
+        self._poller = select.epoll()
+        self._wakeup = os.eventfd(0)  # Edge-triggered, so each write wakes one worker.
+        self._poller.register(self._wakeup, select.EPOLLIN | select.EPOLLET)
         self._threads: list[threading.Thread] = []
-        self._pinning = Pinning()
+        self._pinning, self._polling_count = Pinning(), 0
 
     def start(self) -> None:
         for index in range(self.thread_count):
@@ -101,7 +104,7 @@ class ScoringWorkers:
             self._is_stopped = True
             for search in self._searches.values():
                 search.cancellation.cancel()
-        self._poller.wake_all_threads()
+        self._poller.modify(self._wakeup, select.EPOLLOUT)  # always ready, for every worker
         for thread in self._threads:
             thread.join(1.0)
 
@@ -143,14 +146,16 @@ class ScoringWorkers:
 
     def add_channel(self, descriptor: int, channel: Channel) -> None:
         self._channels[descriptor] = channel
-        self._poller.add_socket(descriptor)
+        self._poller.register(descriptor, select.EPOLLOUT | select.EPOLLONESHOT)
 
     def watch_socket(self, descriptor: int, *, needs_write: bool) -> None:
-        self._poller.watch_socket(descriptor, needs_write=needs_write)
+        """Give the socket's next event to one worker."""
+        events = select.EPOLLIN | (select.EPOLLOUT if needs_write else 0)
+        self._poller.modify(descriptor, events | select.EPOLLONESHOT)
 
     def remove_channel(self, descriptor: int) -> None:
         del self._channels[descriptor]
-        self._poller.remove_socket(descriptor)
+        self._poller.unregister(descriptor)
 
     def _serve_channel(self, channel: Channel) -> None:
         channel.serve_socket()
@@ -170,10 +175,21 @@ class ScoringWorkers:
 
     def _poll_sockets(self, max_count: int = _MAX_EVENT_COUNT) -> None:
         """An idle worker gets each event at once, so only a busy node has any left."""
-        for _ in range(max_count):
-            if self._idle_count or (descriptor := self._poller.take_event(0)) is None:
+        with self._lock:
+            # More receivers would only wait for each other's GIL, while jobs wait for them.
+            has_enough = self._polling_count >= _RECEIVER_SHARE * self.thread_count
+            if self._idle_count or (has_enough and self._queue.waiting):
                 return
-            self._handle_event(descriptor)
+            self._polling_count += 1
+        try:
+            while max_count > 0 and not self._idle_count:
+                events = self._poller.poll(0, count := min(max_count, _EVENTS_PER_POLL))
+                for descriptor, _ in events:
+                    self._handle_event(descriptor)
+                max_count = max_count - count if len(events) == count else 0
+        finally:
+            with self._lock:
+                self._polling_count -= 1
 
     # The workers
 
@@ -183,11 +199,10 @@ class ScoringWorkers:
             with self._lock:
                 has_work = self._queue.has_work(self._idle_count)
             if has_work:
-                self._poller.wake_thread()
+                os.eventfd_write(self._wakeup, 1)
 
     def _run_worker(self) -> None:
         self._state.is_worker, self._state.busy_since = True, time.monotonic()
-        use_lease()
         while not self._is_stopped:
             try:
                 self._run_next_step()
@@ -203,12 +218,11 @@ class ScoringWorkers:
                 search = self._searches[work[0]]
                 run_slice = search.run_slice
         if work is None:
-            descriptor = self._poller.take_event(-1)
+            events = self._poller.poll(-1, 1)
             self._state.busy_since = time.monotonic()
             with self._lock:
                 self._idle_count -= 1
-            if descriptor is not None:
-                self._handle_event(descriptor)
+            self._handle_event(events[0][0])
             return
         self._wake_worker()
         if work[1]:

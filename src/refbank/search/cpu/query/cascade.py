@@ -52,7 +52,6 @@ from refbank.search.cpu.runtime.compiler import (
     compile_in_caller,
     compile_inline,
 )
-from refbank.search.cpu.runtime.gil_lease import acquire_lease, release_lease
 from refbank.search.cpu.runtime.simd import (
     load_vector,
     prefetch_bytes,
@@ -190,7 +189,6 @@ def search_batch(argument: Any) -> None:
     """
     search = view_struct(argument, SEARCH)
     schedule, search.workspace.queries = search.schedule, search.queries
-    release_lease(search.lease_ticket)
     now, stop_time, max_size = 0, NEVER, 1
     if search.slice_nanoseconds:
         now = read_clock()
@@ -216,4 +214,3 @@ def search_batch(argument: Any) -> None:
             claimed_at, now = now, read_clock()
             max_size = (end - start) * CLAIM_NANOSECONDS // (now - claimed_at + 1)
     add_active_threads(schedule, -1)
-    acquire_lease(search.lease_ticket)

@@ -29,7 +29,6 @@ from refbank.search.cpu.query.workspace import (
     release_workspace,
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.gil_lease import get_ticket
 from refbank.search.cpu.runtime.structs import Struct, create_struct
 from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
 from refbank.vectors import Distances, Vectors
@@ -173,7 +172,6 @@ class Search:
             schedule=create_schedule(),
             thread_count=thread_count,
             slice_nanoseconds=0,
-            lease_ticket=0,
             subindex_count=len(scope.partitions),
             subindexes=scope.subindexes,
             sites_count=scope.sites_count,
@@ -261,12 +259,15 @@ def _run_slice(search: Struct, min_sizes: tuple[int, ...], owner_id: int, second
 
     Only the thread `owner_id` uses the workspace of `search`. Any other one borrows a workspace.
     """
-    fields = {"slice_nanoseconds": int(1e9 * seconds), "lease_ticket": get_ticket()}
+    nanoseconds = int(1e9 * seconds)
     if threading.get_ident() == owner_id:
-        (search.replace_fields(**fields) if seconds else search).run_kernel(search_batch)
+        own = search.replace_fields(slice_nanoseconds=nanoseconds) if nanoseconds else search
+        own.run_kernel(search_batch)
     else:
         sizes, workspace = acquire_workspace(min_sizes)
-        search.replace_fields(workspace=workspace, **fields).run_kernel(search_batch)
+        search.replace_fields(workspace=workspace, slice_nanoseconds=nanoseconds).run_kernel(
+            search_batch
+        )
         release_workspace(sizes, workspace)
     return is_finished(search.get_field("schedule"))
 

@@ -209,7 +209,6 @@ SEARCH = StructType(
     schedule=SCHEDULE,
     thread_count=int64,  # that the search expects; more may join
     slice_nanoseconds=int64,  # after which a thread leaves the kernel, or 0
-    lease_ticket=int64,  # of the calling thread
     subindex_count=int64,
     subindexes=SUBINDEX,
     sites_count=int64,

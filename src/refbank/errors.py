@@ -50,6 +50,10 @@ class OverloadedError(UnavailableError):
     code = "overloaded"
     http_status = 429
 
+    def __init__(self, *arguments: object, is_shedding: bool = False) -> None:
+        super().__init__(*arguments)
+        self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.
+
 
 class ReviewError(RefbankError):
     """The upload is not acknowledged, because screening found it suspicious."""

@@ -132,7 +132,7 @@ def test_no_other_node_is_contacted_soon_after_a_slow_handshake(simulate_cluster
     cluster.handshakes.record_duration(2.0)
     cluster.score_parts(1)
     assert (len(set(cluster.part_urls)), cluster.probe_urls) == (1, [])
-    cluster.score_parts(100)
+    cluster.score_parts(2000)  # Each has a chance of about 1% to connect to the last node.
     assert len(set(cluster.part_urls)) == 3
 
 

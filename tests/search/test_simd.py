@@ -7,7 +7,7 @@ from numba.extending import intrinsic
 from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
-from refbank.search import has_valid_values
+from refbank.search import concatenate_patches
 from refbank.search.cpu.runtime import simd
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale, multiply_leaf
 from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
@@ -146,8 +146,9 @@ def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
 def test_fast_check_of_values_agrees_with_the_conversion(value, index):
     rows = np.ones((33, 31), np.float32)
     rows.flat[index] = value
-    if has_valid_values(rows):
-        assert convert_to_rows(rows) is not None
-    else:
-        with pytest.raises(InvalidInputError):
-            convert_to_rows(rows)
+    for blocks in [rows], np.split(rows, [1, 20]):
+        if abs(value) <= 1e16:
+            assert_array_equal(concatenate_patches(blocks), convert_to_rows(rows))
+        else:
+            with pytest.raises(InvalidInputError, match="patches"):
+                concatenate_patches(blocks)

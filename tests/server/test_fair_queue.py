@@ -152,6 +152,40 @@ def test_overload_bounds_the_latency_of_the_parts_that_are_served(efficiency):
     assert max(map(max, node.latencies.values())) < 1.6 * MAX_BACKLOG_SECONDS
 
 
+def test_only_the_first_of_a_credentials_far_parts_delays_healthy_ones():
+    node = SimulatedNode(1)
+    node.run(1.0, *((0.1, (f"s{index}", "live", "door")) for index in range(3)))
+    for _ in range(4):
+        node.submit_job(FAULTY, 0.3)
+    node.run(5.0, (0.02, HEALTHY), (2.5, FAULTY, 0.3))
+    assert max(node.latencies[HEALTHY]) < 0.05
+
+
+def test_usual_cost_follows_when_all_parts_become_slow():
+    node, flows = SimulatedNode(2), [(f"s{index}", "live", "door") for index in range(6)]
+    node.run(2.0, *((1.0, flow) for flow in flows))
+    node.run(10.0, *((1.0, flow, 0.2) for flow in flows))
+    assert not node.submit_job(flows[0]).is_delayed
+
+
+@pytest.mark.parametrize(("credential_count", "is_shedding"), [(60, True), (1, False)])
+def test_node_sheds_only_while_it_refuses_ordinary_stations(credential_count, is_shedding):
+    node = SimulatedNode(2)
+    flows = [(f"s{index % credential_count}", "live", "door") for index in range(60)]
+    node.run(4.0, (0.1, HEALTHY), *((0.1 + 0.002 * i, flow, 0.02) for i, flow in enumerate(flows)))
+    reply = node.queue.answer_probe(HEALTHY[:2], node.now)
+    assert reply.is_shedding == reply.is_full == is_shedding
+    node.run(8.0, *((1.0 + 0.02 * i, flow, 0.02) for i, flow in enumerate(flows)))
+    assert not node.queue.answer_probe(HEALTHY[:2], node.now).is_shedding
+
+
+def test_requests_that_wait_in_their_sockets_count_as_backlog():
+    node = SimulatedNode(2)
+    node.queue.inflow = 100, 2 * MAX_BACKLOG_SECONDS
+    node.submit_job(HEALTHY)
+    assert node.refusals[HEALTHY] == 1
+
+
 def test_only_measured_jobs_of_one_version_are_merged_and_idle_workers_get_a_share():
     node, flows = SimulatedNode(2), [(f"s{index}", "live", "door") for index in range(7)]
     node.run(0.1, *((1.0, flow) for flow in flows))

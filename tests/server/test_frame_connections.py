@@ -14,8 +14,10 @@ from refbank.server.api import pacing
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.frame_connections import FrameConnection
 from refbank.server.network import openssl
+from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.streams import PythonTlsStream, Stream
 from refbank.server.scoring.workers import ScoringWorkers
+from refbank.testing.waiting import wait_until
 
 MIB = 2**20
 CANCELLATION = struct.pack("<II", 2**32 - 1, 0)
@@ -34,7 +36,7 @@ class EchoConnection(FrameConnection):
 
 
 class Link:
-    def __init__(self, create_stream, context, workers, stack):
+    def __init__(self, create_stream, context, dispatcher, stack):
         self.budget, self.is_closed = MemoryBudget(16 * MIB, 0.0), threading.Event()
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.socket = socket.create_connection(listener.getsockname(), timeout=120)
@@ -44,13 +46,21 @@ class Link:
         for end in self.socket, accepted:
             end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream, reservation = create_stream(accepted), Reservation(self.budget, "s")
-        self.connection = EchoConnection(self.stream, workers, reservation, self.is_closed.set)
-        stack.callback(self.connection.close)
-        self.connection.start(b"")
+        self.connection = EchoConnection(
+            self.stream, dispatcher, ScoringWorkers(1), reservation, self.is_closed.set
+        )
+        self.dispatcher = dispatcher
+        stack.callback(dispatcher.call_soon, self.connection.close)
+        dispatcher.call_soon(self.connection.start, b"")
         stack.enter_context(self.socket)
         if context is not None:
             self.socket = context.wrap_socket(self.socket, server_hostname="127.0.0.1")
         self.input = stack.enter_context(stack.enter_context(self.socket).makefile("rb"))
+
+    def call_and_wait(self, function):
+        is_done = threading.Event()
+        self.dispatcher.call_soon(lambda: (function(), is_done.set()))
+        is_done.wait()
 
     def read_frame(self):
         header_size, body_size = struct.unpack("<II", self.input.read(8))
@@ -78,11 +88,11 @@ def open_link(request, tmp_path, monkeypatch):
         create_stream = openssl.create_tls_factory(*paths[:2])
         assert (create_stream.func is PythonTlsStream) == (request.param == "ssl")
         context = ssl.create_default_context(cafile=paths[2])
-    workers = ScoringWorkers(3)
-    workers.start()
+    dispatcher = Dispatcher(3)
+    dispatcher.start()
     with contextlib.ExitStack() as stack:
-        stack.callback(workers.stop)
-        yield lambda: Link(create_stream, context, workers, stack)
+        stack.callback(dispatcher.stop)
+        yield lambda: Link(create_stream, context, dispatcher, stack)
 
 
 def test_frames_of_any_size_arrive_in_any_pieces(open_link):
@@ -142,7 +152,30 @@ def test_stalled_transfer_is_closed(open_link, monkeypatch, is_complete):
     link, idle = open_link(), open_link()
     link.socket.sendall(encode_frame(b"", bytes(12 * MIB))[: None if is_complete else MIB])
     while not link.is_closed.wait(0.01):
-        link.connection.close_if_stalled()
-    idle.connection.close_if_stalled()
+        link.dispatcher.call_soon(link.connection.close_if_stalled)
+    idle.call_and_wait(idle.connection.close_if_stalled)
     assert not idle.is_closed.is_set()
     assert link.connection.reservation.counted_bytes == 0
+
+
+def test_more_simultaneous_requests_than_the_readers_pipe_holds(open_link):
+    links, rng = [open_link() for _ in range(80)], np.random.default_rng(0)
+    bodies, may_continue = [rng.bytes(40_000) for _ in links], threading.Event()
+    links[0].dispatcher.call_soon(may_continue.wait)
+    for link, body in zip(links, bodies, strict=True):
+        link.socket.sendall(encode_frame(b"header", body))
+    may_continue.set()
+    assert [link.read_frame()[1] for link in links] == bodies
+
+
+@pytest.mark.parametrize("open_link", ["openssl"], indirect=True)
+def test_session_is_not_freed_while_a_reader_has_it(open_link, monkeypatch):
+    link = open_link()
+    with monkeypatch.context() as patch:
+        patch.setattr(link.dispatcher.readers, "send_requests", lambda: None)
+        link.socket.sendall(encode_frame(b"header", bytes(40_000)))
+        wait_until(lambda: link.connection._has_reader)
+        link.call_and_wait(link.connection.close)
+        assert link.stream.socket.fileno() != -1
+    link.call_and_wait(lambda: None)
+    wait_until(lambda: link.stream.socket.fileno() == -1)

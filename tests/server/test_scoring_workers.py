@@ -9,7 +9,7 @@ import time
 import numpy as np
 import pytest
 
-from refbank.errors import OverloadedError, RefbankError
+from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.search import ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
@@ -139,8 +139,8 @@ def test_only_full_searches_of_the_same_indexes_share_a_merge_key(options):
 @pytest.mark.parametrize("top_count", [None, 5])
 def test_joined_merged_and_cancelled_searches_leave_the_others_exact(node, top_count, monkeypatch):
     monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
-    monkeypatch.setattr(workers, "_SLICE_SECONDS", 1e-5)
-    monkeypatch.setattr(workers, "_LONG_SLICE_SECONDS", 1e-5)
+    for kind in "OWN", "JOINED", "DELAYED":
+        monkeypatch.setattr(workers, f"_{kind}_SLICE_SECONDS", 1e-5)
     node.start(3)
     jobs = []
     for index in range(60):
@@ -154,6 +154,33 @@ def test_joined_merged_and_cancelled_searches_leave_the_others_exact(node, top_c
     remaining = set(jobs)
     while remaining:
         remaining.discard(node.check_next_outcome())
+
+
+@pytest.mark.parametrize("value", [np.nan, -np.inf, 1e30])
+def test_invalid_part_is_refused_without_those_that_were_merged_with_it(node, monkeypatch, value):
+    monkeypatch.setattr(fair_queue, "_MAX_MERGED_SECONDS", math.inf)
+    node.start(1)
+    for index in range(3):
+        node.submit_job(f"s{index}", PARTS[0])
+        node.check_next_outcome()
+    node.may_search.clear()
+    node.submit_job("first", PARTS[0], top_count=1)
+    parts = PARTS[:3].copy()
+    parts[1, -1, -1] = value
+    jobs = [node.submit_job(f"s{index}", part) for index, part in enumerate(parts)]
+    node.may_search.set()
+    outcomes = dict(node.outcomes.get() for _ in range(4))
+    assert isinstance(outcomes[jobs[1]], InvalidInputError) and max(node.batch_sizes) > 1
+    for job in jobs[::2]:
+        np.testing.assert_array_equal(outcomes[job], search_indexes(node.indexes, job.patches))
+
+
+def test_paused_worker_passes_its_wake_up_on(node):
+    node.start(2)
+    for index, part in enumerate(5 * list(PARTS)):
+        node.workers.is_first_paused = index % 4 > 1
+        jobs = {node.submit_job(f"s{number}", part) for number in range(3)}
+        assert {node.check_next_outcome() for _ in jobs} == jobs
 
 
 def test_failed_search_is_reported_and_leaves_its_worker_running(node):

@@ -126,7 +126,7 @@ async def race_nodes(
 async def retry_until_timeout(
     operation: Callable[[], Awaitable[T]],
     timeout_seconds: float,
-    may_retry_overload: Callable[[float], bool] = lambda elapsed_seconds: True,
+    may_retry_overload: Callable[[OverloadedError, float], bool] = lambda error, seconds: True,
 ) -> T:
     """Repeat `operation` with backoff while it is unavailable."""
     started_at, last_error = time.monotonic(), UnavailableError("no node answered")
@@ -137,7 +137,8 @@ async def retry_until_timeout(
             raise InvalidInputError(str(error)) if error.status == 413 else error
         is_overloaded = isinstance(error, OverloadedError)
         if not isinstance(error, UnavailableError) or (
-            is_overloaded and not may_retry_overload(time.monotonic() - started_at)
+            isinstance(error, OverloadedError)
+            and not may_retry_overload(error, time.monotonic() - started_at)
         ):
             raise error
         last_error = error

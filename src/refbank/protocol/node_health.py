@@ -178,7 +178,9 @@ class NodeHealth:
         except msgspec.DecodeError:  # The request that follows gets the node's reason.
             return 0.0
         if reply.is_full:
-            raise OverloadedError(f"the scoring queue of {url} is full")
+            raise OverloadedError(
+                f"the scoring queue of {url} is full", is_shedding=reply.is_shedding
+            )
         return reply.backlog_seconds
 
     async def _run_probe(self, url: str, channel: Channel, header: bytes) -> float | RefbankError:

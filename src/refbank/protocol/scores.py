@@ -78,13 +78,15 @@ class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     utilization: float = 0.0  # recent share of the node's scoring threads in use
     seconds: float = 0.0  # from the end of the request to this reply
     error: ErrorResponse | None = None
+    is_shedding: bool = False  # see OverloadedError
 
 
-class ProbeReply(msgspec.Struct, frozen=True, kw_only=True):
+class ProbeReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The header of the reply to an empty frame."""
 
     backlog_seconds: float  # of running and queued searches, for each scoring thread
     is_full: bool
+    is_shedding: bool = False
 
 
 @dataclass(frozen=True)

@@ -4,11 +4,11 @@ from refbank.search.backend import SearchBackend
 from refbank.search.cpu.backend import CPU_BACKEND
 from refbank.search.cpu.format.row_source import Residency, RowSource
 from refbank.search.cpu.index import ExactIndex, compile_kernels, prepare_indexes, search_indexes
+from refbank.search.cpu.runtime.blocks import concatenate_patches
 from refbank.search.cpu.runtime.cancellation import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.distances import (
     compute_distance,
     compute_distances,
-    has_valid_values,
 )
 from refbank.search.cpu.self_check import KernelCheckError
 
@@ -24,7 +24,7 @@ __all__ = [
     "compile_kernels",
     "compute_distance",
     "compute_distances",
-    "has_valid_values",
+    "concatenate_patches",
     "prepare_indexes",
     "search_indexes",
 ]

@@ -235,8 +235,7 @@ class Node:
             run_periodically(
                 peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
             ),
-            run_periodically(self.scoring.workers.check_timeouts, 0.5),
-            run_periodically(self.scoring.workers.update_pinning, 1.0),
+            run_periodically(self.scoring.supervise_threads, 0.5),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
             run_periodically(self.identity.update_labels, 1.0, changed),
@@ -277,7 +276,7 @@ class Node:
         try:
             await run_until_first_ends(*activities)
         finally:
-            self.scoring.workers.stop()
+            self.scoring.stop()
             await self._workers.stop_idle_workers(0.0)
             await self.backlog.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)

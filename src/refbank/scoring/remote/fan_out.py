@@ -7,7 +7,7 @@ import asyncio
 import msgspec
 import numpy as np
 
-from refbank.errors import AuthenticationError, UnavailableError
+from refbank.errors import AuthenticationError, OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.node_health import NodeHealth
@@ -47,6 +47,8 @@ async def request_shard_scores(
         # Only a gateway names a caller, and it sends its own credential.
         if options.caller is not None and reply.error.code == AuthenticationError.code:
             raise create_node_refusal(url, reply.error.message)
+        if reply.is_shedding:
+            raise OverloadedError(reply.error.message, is_shedding=True)
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
     result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))

@@ -20,7 +20,7 @@ Shards = tuple[int, ...]
 _MIN_HEDGE_SECONDS: dict[Priority, float] = {"live": 0.07, "background": OUTAGE_TIMEOUT_SECONDS}
 _MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a probe
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
-_OVERLOAD_SECONDS = 2.0  # after a refusal, patches go only to a node whose probe shows room
+_OVERLOAD_SECONDS = 5.0  # after a refusal, patches go only to a node whose probe shows room
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
@@ -144,7 +144,7 @@ class Replicas:
                 elif isinstance(outcome, OverloadedError):
                     full_count += 1
                     if full_count == len(urls):
-                        raise OverloadedError(str(outcome))
+                        raise OverloadedError(str(outcome), is_shedding=outcome.is_shedding)
         return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
     async def send_request(

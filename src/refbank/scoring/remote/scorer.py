@@ -37,6 +37,7 @@ _ID_CHECK_TIMEOUT_SECONDS = 1.0
 _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
+_MAX_SHEDDING_SECONDS = 2.0  # Refusing each part would take a shedding node's remaining time.
 _MAX_RETRY_TOKENS = 10.0
 _RETRY_TOKENS_PER_PART = 0.05  # for each answered one; the retry of a part costs 1
 
@@ -53,8 +54,8 @@ class RemoteScorer:
         self._refreshed_at = -float("inf")
         self._first_route_lock = asyncio.Lock()
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
-        self._has_other_nodes = len(connection.endpoints) > 1
-        self._retry_tokens = _MAX_RETRY_TOKENS
+        self._has_other_nodes = False
+        self._retry_tokens, self._shed_until = _MAX_RETRY_TOKENS, 0.0
         self.floor: tuple[int, str] | None = None
         self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
         self.outage_guard = OutageGuard(connection.health, self._list_node_urls)
@@ -109,7 +110,7 @@ class RemoteScorer:
             self.confirmation = (self._route.version, read_uptime_seconds())
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         has_sole_replica = len(self._route.replicas) <= 1
-        self._has_other_nodes |= not has_sole_replica
+        self._has_other_nodes |= len(connection.endpoints) > 1 or not has_sole_replica
         seconds = ROUTE_LIFETIME_SECONDS / (5 if has_sole_replica and self._has_other_nodes else 1)
         # Stations that start together must not refresh together.
         self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
@@ -206,6 +207,8 @@ class RemoteScorer:
         excluded_ids: VectorIds | None,
         priority: Priority,
     ) -> ScoreResult:
+        if priority == "live" and time.monotonic() < self._shed_until:
+            raise OverloadedError(f"the nodes of part_type={self._part_type!r} are shedding load")
         options = CallOptions(priority, time.monotonic() + timeout_seconds)
         part_count = min(max(1.0, len(patches) / PATCHES_PER_PART), _MAX_RETRY_TOKENS)
 
@@ -216,13 +219,15 @@ class RemoteScorer:
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
             return await self._score_once(patches, floor_query, excluded_ids, options)
 
-        def may_retry_overload(elapsed_seconds: float) -> bool:
+        def may_retry_overload(error: OverloadedError, elapsed_seconds: float) -> bool:
             """A background request waits. A live part is retried briefly, and only within a budget
             that a sustained overload exhausts, since retries would then deepen it."""
             if priority == "background":
                 return True
+            if error.is_shedding:
+                self._shed_until = time.monotonic() + random.uniform(0, _MAX_SHEDDING_SECONDS)
             is_late = elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count
-            if is_late or self._retry_tokens < part_count:
+            if error.is_shedding or is_late or self._retry_tokens < part_count:
                 return False
             self._retry_tokens -= part_count
             return True

@@ -373,7 +373,7 @@ def search_indexes(
             search.find_farthest(top_count)
         else:
             search.find_nearest()
-        distances, row_ids = search.get_distances(), search.queries["row_id"].copy()
+        distances, row_ids = search.get_results()
     else:
         distances, row_ids = np.full(count, np.inf), np.full(count, -1)
     if top_count is not None:

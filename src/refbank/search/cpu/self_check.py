@@ -6,6 +6,7 @@ Training would choose most kinds of cells only for large banks, so the check bui
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from collections.abc import Iterator
 from dataclasses import replace
@@ -17,7 +18,7 @@ import numpy as np
 from llvmlite.binding import get_host_cpu_name
 from numpy.typing import NDArray
 
-from refbank.errors import RefbankError
+from refbank.errors import InvalidInputError, RefbankError
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import PANEL_AXES
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
@@ -29,8 +30,9 @@ from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.separators import Separators
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.query import Search, measure_homes
+from refbank.search.cpu.runtime.blocks import concatenate_patches
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.distances import compute_distances, has_valid_values
+from refbank.search.cpu.runtime.distances import compute_distances
 from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
 from refbank.vectors import VectorIds, Vectors
 
@@ -72,7 +74,10 @@ def _find_faults() -> Iterator[str]:
     rng = np.random.default_rng(0)
     axes = np.linalg.qr(rng.standard_normal((DIMENSION, DIMENSION)))[0]
     centers = rng.standard_normal((len(CELL_RANKS), DIMENSION), np.float32)
-    if not has_valid_values(centers) or has_valid_values(centers * np.float32(np.nan)):
+    if not np.array_equal(concatenate_patches([centers[:1], centers[1:]]), centers):
+        yield "concatenated patches differ from NumPy's"
+    with contextlib.suppress(InvalidInputError):
+        concatenate_patches([centers * np.float32(np.nan)])
         yield "the check of a patch's values is wrong"
     labels = np.repeat(np.arange(len(CELL_RANKS)), CELL_ROW_COUNTS)
     offsets = rng.standard_normal((len(labels), DIMENSION)) / np.arange(1, DIMENSION + 1) @ axes.T

@@ -1,10 +1,10 @@
-"""An upgraded connection, whose frames the scoring workers receive and answer."""
+"""An upgraded connection, whose frames the dispatcher receives and answers."""
 
 from __future__ import annotations
 
+import functools
 import logging
 import math
-import threading
 import time
 from collections.abc import Callable, Sequence
 
@@ -12,14 +12,16 @@ from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.frames import CANCELLATION, Frame, FrameParser, encode_frame
 from refbank.server.api.body_memory import Reservation
 from refbank.server.api.pacing import extend_deadline
+from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.streams import Stream
 from refbank.server.scoring.fair_queue import AccountKey
 from refbank.server.scoring.searches import CallAbandonedError
 from refbank.server.scoring.workers import ScoringWorkers
 from refbank.system.sockets import set_optional_option
 
-_MAX_READ_BYTES = 2**21  # for one event; the worker then looks at its other work
+_MAX_READ_BYTES = 2**21  # at a time; other connections then have their turn
 _MAX_RECORD_BYTES = 17_000  # TLS may already hold this much of an incomplete frame.
+_MAX_INLINE_BYTES = 2**15  # A reader would take longer.
 
 logger = logging.getLogger(__name__)
 
@@ -27,23 +29,25 @@ logger = logging.getLogger(__name__)
 class FrameConnection:
     """Receives a request, and sends its one reply. A subclass decides on that reply.
 
-    Its public methods are thread-safe, and it calls the subclass's methods under `lock`.
+    Only the dispatcher's thread calls its methods.
     """
 
     def __init__(
         self,
         stream: Stream,
+        dispatcher: Dispatcher,
         workers: ScoringWorkers,
         reservation: Reservation,
         on_close: Callable[[], object],
     ) -> None:
         self.account_key: AccountKey = (reservation.credential_id, "live")
-        self.lock, self.workers, self.reservation = threading.RLock(), workers, reservation
+        self.dispatcher, self.workers, self.reservation = dispatcher, workers, reservation
         self._stream, self._descriptor, self._on_close = stream, stream.socket.fileno(), on_close
         self._parser, self._low_watermark = FrameParser(), 1
         self._refusal: OverloadedError | None = None  # of the frame that is being received
         self._expires_at = math.inf  # unless more bytes move
-        self._awaits_reply = self._is_closed = False
+        self._awaits_reply = self._awaits_turn = self._is_closed = False
+        self._has_reader = self._has_missed_event = False  # while a reader uses the stream
 
     def handle_frame(self, frame: Frame) -> None:
         """Cause one call of `send_frame`, now or later, or raise RefbankError."""
@@ -57,56 +61,40 @@ class FrameConnection:
         raise NotImplementedError
 
     def start(self, greeting: bytes) -> None:
-        with self.lock:
-            self._stream.add_output(greeting)
-            self.workers.add_channel(self._descriptor, self)
+        self._stream.add_output(greeting)
+        self.dispatcher.add_channel(self._descriptor, self)
 
     def close(self) -> None:
-        with self.lock:
-            if not self._is_closed:
-                self._is_closed, self._parser = True, FrameParser()
-                self.stop_request()
-                self.workers.remove_channel(self._descriptor)
+        if not self._is_closed:
+            self._is_closed, self._parser = True, FrameParser()
+            self.stop_request()
+            self.dispatcher.remove_channel(self._descriptor)
+            if not self._has_reader:
                 self._stream.close()
-                self.reservation.release_bytes()
-                self._on_close()
+            self.reservation.release_bytes()
+            self._on_close()
+
+    def _close_after_error(self, error: Exception) -> None:
+        if not isinstance(error, OSError):
+            logger.exception("a scoring connection failed")
+        self.close()
 
     def close_if_stalled(self) -> None:
         """Enforce the minimum rate of requests and replies."""
-        if time.monotonic() > self._expires_at:
-            self.serve_socket()  # The low watermark may hide a slow sender's bytes.
+        if time.monotonic() > self._expires_at and not (self._has_reader or self._awaits_turn):
+            self._transfer_bytes(may_use_reader=False)  # The low watermark may hide some.
             if time.monotonic() > self._expires_at:
                 self.close()
 
     def send_frame(self, header: bytes, body: Sequence[bytes] = ()) -> None:
-        with self.lock:
-            if self._is_closed:
-                return
-            self._awaits_reply = False
-            self._stream.add_output(b"".join(encode_frame(header, body)))
-            try:
-                self._send_output()
-                if self._stream.unsent_bytes:
-                    self.workers.watch_socket(self._descriptor, needs_write=True)
-            except OSError:
-                self.close()
-
-    def serve_socket(self) -> None:
-        with self.lock:
-            if self._is_closed:
-                return
-            try:
-                if self._stream.unsent_bytes:
-                    self._send_output()
-                has_more_input = self._receive_input()
-                if not self._is_closed:
-                    # The stream may hold input, and a writable socket has an event at once.
-                    needs_write = has_more_input or self._stream.unsent_bytes > 0
-                    self.workers.watch_socket(self._descriptor, needs_write=needs_write)
-            except Exception as error:
-                if not isinstance(error, OSError):
-                    logger.exception("a scoring connection failed")
-                self.close()
+        if self._is_closed:
+            return
+        self._awaits_reply = False
+        self._stream.add_output(b"".join(encode_frame(header, body)))
+        try:
+            self._send_output()
+        except OSError:
+            self.close()
 
     def _send_output(self) -> None:
         unsent_bytes = self._stream.unsent_bytes
@@ -121,23 +109,65 @@ class FrameConnection:
     def _record_bytes(self, byte_count: int) -> None:
         self._expires_at = extend_deadline(self._expires_at, byte_count, time.monotonic())
 
-    def _receive_input(self) -> bool:
-        """Return whether it stopped before the end of the available input."""
-        parser, remaining_bytes = self._parser, _MAX_READ_BYTES
-        while remaining_bytes > 0 and not self._is_closed:
-            buffer = parser.get_buffer()[:remaining_bytes]
-            if count := self._stream.read_into(buffer):
-                remaining_bytes -= max(count, _MAX_RECORD_BYTES)  # Tiny frames also take time.
-                self._record_input(count)
-            if count < len(buffer):
-                # The rest of a frame then causes one event, instead of one for each TCP segment.
-                byte_count = min(parser.missing_bytes, _MAX_READ_BYTES // 2) - _MAX_RECORD_BYTES
-                self._set_low_watermark(max(byte_count, 1))
-                return False
-        return True
+    def serve_socket(self) -> None:
+        if self._has_reader or self._awaits_turn:
+            self._has_missed_event = True
+        elif self.workers.request_turn(self.account_key, self._schedule_turn):
+            self._transfer_bytes()
+        else:
+            self._awaits_turn = True
 
-    def _set_low_watermark(self, byte_count: int) -> None:
-        if byte_count != self._low_watermark and not self._is_closed:
+    def _schedule_turn(self) -> None:
+        """A worker calls it."""
+        self.dispatcher.call_soon(self._transfer_bytes)
+
+    def _transfer_bytes(self, *, may_use_reader: bool = True) -> None:
+        self._awaits_turn = self._has_missed_event = False
+        stream, remaining_bytes = self._stream, _MAX_READ_BYTES
+        try:
+            if stream.unsent_bytes and not self._is_closed:
+                self._send_output()
+            while not self._is_closed:
+                if remaining_bytes <= 0:
+                    self.dispatcher.call_soon(self.serve_socket)
+                    return
+                buffer = self._parser.get_buffer()[:remaining_bytes]
+                is_long = may_use_reader and len(buffer) > _MAX_INLINE_BYTES
+                if is_long and (read := stream.prepare_read(buffer)) is not None:
+                    self._set_low_watermark()
+                    self._has_reader = True
+                    deliver_result = functools.partial(self._finish_read, buffer)
+                    self.dispatcher.readers.start_read(read, deliver_result)
+                    return
+                if not (count := stream.read_into(buffer)):
+                    self._set_low_watermark()
+                    return
+                # Tiny frames also take time.
+                remaining_bytes -= max(count, _MAX_READ_BYTES // 8)
+                self._record_input(count)
+        except Exception as error:
+            self._close_after_error(error)
+
+    def _finish_read(self, buffer: memoryview, result: int) -> None:
+        self._has_reader = False
+        if self._is_closed:
+            self._stream.close()
+            return
+        try:
+            if count := self._stream.finish_read(buffer, result):
+                self._record_input(count)
+        except Exception as error:
+            self._close_after_error(error)
+            return
+        if count == len(buffer) or self._has_missed_event:
+            self._transfer_bytes()
+        else:
+            self._set_low_watermark()
+
+    def _set_low_watermark(self) -> None:
+        """The rest of a frame then causes one event, instead of one for each TCP segment."""
+        byte_count = min(self._parser.missing_bytes, _MAX_READ_BYTES // 2) - _MAX_RECORD_BYTES
+        if (byte_count := max(byte_count, 1)) != self._low_watermark:
             self._low_watermark = byte_count
             set_optional_option(self._stream.socket, "SO_RCVLOWAT", byte_count)
 

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from refbank.errors import InvalidInputError, RefbankError, UnavailableError
+from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.call_options import CallOptions, Extension
 from refbank.protocol.credentials import check_part_type_access
@@ -31,12 +31,10 @@ from refbank.protocol.identity import CLUSTER_HEADER
 from refbank.protocol.messages import Credential, ErrorResponse, PartType
 from refbank.protocol.scores import (
     SHARD_SCORES_PATH,
-    ProbeReply,
     ScoreResult,
     ShardReply,
     ShardRequest,
 )
-from refbank.search import has_valid_values
 from refbank.server.api.body_memory import Reservation
 from refbank.server.api.frame_connections import FrameConnection
 from refbank.server.api.requests import CREDENTIAL_KEY, RESERVATION_KEY
@@ -48,7 +46,6 @@ from refbank.server.network.transport import StreamTransport
 from refbank.server.node import Node
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob
 from refbank.server.scoring.service import check_query
-from refbank.vectors import convert_to_rows
 
 _REQUEST_DECODER = msgspec.json.Decoder(ShardRequest)
 _EXTENSION_DECODER = msgspec.json.Decoder(Extension)
@@ -94,7 +91,7 @@ class ShardScoreApi:
         return [Endpoint("GET", SHARD_SCORES_PATH, self.score_shards, EVERYONE)]
 
     async def score_shards(self, request: web.Request) -> web.Response:
-        """Lend the connection to the scoring workers, until they or the event loop close it."""
+        """Lend the connection to the dispatcher, until it or the event loop closes it."""
         if request.headers.get("Upgrade") != UPGRADE_PROTOCOL or request.transport is None:
             raise InvalidInputError(f"expected the header 'Upgrade: {UPGRADE_PROTOCOL}'")
         transport, loop = cast(StreamTransport, request.transport), asyncio.get_running_loop()
@@ -109,11 +106,12 @@ class ShardScoreApi:
         )
         try:
             cluster_line = f"{CLUSTER_HEADER}: {self._node.identity.format_header()}\r\n"
-            session.start(f"{_UPGRADE_RESPONSE}{cluster_line}\r\n".encode())
+            greeting = f"{_UPGRADE_RESPONSE}{cluster_line}\r\n".encode()
+            session.dispatcher.call_soon(session.start, greeting)
             response: web.Response = await loop.create_future()  # `abort` cancels this handler.
             return response
         finally:
-            session.close()
+            session.dispatcher.call_soon(session.close)
 
 
 class _Session(FrameConnection):
@@ -125,7 +123,8 @@ class _Session(FrameConnection):
         reservation: Reservation,
         on_close: Callable[[], object],
     ) -> None:
-        super().__init__(stream, node.scoring.workers, reservation, on_close)
+        scoring = node.scoring
+        super().__init__(stream, scoring.dispatcher, scoring.workers, reservation, on_close)
         self._node, self._credential, self._loop = node, credential, asyncio.get_running_loop()
         # Of the open request:
         self._pending: SearchJob | Future[PartType] | None = None
@@ -136,13 +135,12 @@ class _Session(FrameConnection):
         request, extension = _decode_header(frame)
         options = create_options(extension, self._credential, request.patch_count if request else 0)
         assert options.caller is not None
+        self.workers.record_inflow(*self.dispatcher.measure_backlog())
         if request is None:
             if extension.part_type:
                 check_part_type_access(self._credential, extension.part_type)
             key = (options.caller.credential_id, options.priority)
-            seconds, is_full = self.workers.measure_backlog(key)
-            reply = ProbeReply(backlog_seconds=seconds, is_full=is_full)
-            self.send_frame(msgspec.json.encode(reply))
+            self.send_frame(msgspec.json.encode(self.workers.answer_probe(key)))
             return
         if extension.caller is not None:
             self.reservation.transfer_bytes(extension.caller.credential_id)
@@ -154,14 +152,14 @@ class _Session(FrameConnection):
             return
         lookup = self._node.coordinator.find_part_type(request.part_type)
         self._pending = asyncio.run_coroutine_threadsafe(lookup, self._loop)
-        self._pending.add_done_callback(self._refuse_unknown_part_type)
+        refuse = functools.partial(self.dispatcher.call_soon, self._refuse_unknown_part_type)
+        self._pending.add_done_callback(refuse)
 
     def _refuse_unknown_part_type(self, lookup: Future[PartType]) -> None:
-        with self.lock:
-            if self._pending is lookup and not lookup.cancelled():
-                error = lookup.exception()
-                missing = UnavailableError("this node has not loaded the part type")
-                self.send_error(error if isinstance(error, RefbankError) else missing)
+        if self._pending is lookup and not lookup.cancelled():
+            error = lookup.exception()
+            missing = UnavailableError("this node has not loaded the part type")
+            self.send_error(error if isinstance(error, RefbankError) else missing)
 
     def _submit_search(
         self, part_type: PartType, frame: Frame, request: ShardRequest, options: CallOptions
@@ -173,8 +171,6 @@ class _Session(FrameConnection):
             )
         patches, upper_bounds, excluded_ids = _decode_body(frame.body, request, part_type.dimension)
         self.reservation.reserve_bytes_now(count_patch_bytes(patches))
-        if not has_valid_values(patches):
-            convert_to_rows(patches, name="patches")  # It raises an error that names the value.
         job = self._node.scoring.create_job(
             part_type,
             sorted(set(request.shards)),
@@ -189,21 +185,20 @@ class _Session(FrameConnection):
         self._pending = job
 
     def _send_outcome(self, job: SearchJob, outcome: ScoreResult | RefbankError) -> None:
-        with self.lock:
-            if self._pending is not job:
-                return
-            if isinstance(outcome, RefbankError):
-                self.send_error(outcome)
-                return
-            self._pending, seconds = None, time.perf_counter() - self._started_at
-            reply = ShardReply(
-                version=outcome.version,
-                digest=outcome.digest,
-                utilization=self.workers.get_utilization(is_ordinary=True),
-                seconds=seconds,
-            )
-            body = outcome.distances.tobytes(), outcome.vector_ids.tobytes()
-            self.send_frame(msgspec.json.encode(reply), body)
+        if self._pending is not job:
+            return
+        if isinstance(outcome, RefbankError):
+            self.send_error(outcome)
+            return
+        self._pending, seconds = None, time.perf_counter() - self._started_at
+        reply = ShardReply(
+            version=outcome.version,
+            digest=outcome.digest,
+            utilization=self.workers.get_utilization(is_ordinary=True),
+            seconds=seconds,
+        )
+        body = outcome.distances.tobytes(), outcome.vector_ids.tobytes()
+        self.send_frame(msgspec.json.encode(reply), body)
         record_request(SHARD_SCORES_PATH, 200, seconds)
 
     def stop_request(self) -> None:
@@ -218,4 +213,5 @@ class _Session(FrameConnection):
             record_request(SHARD_SCORES_PATH, error.http_status, seconds)
         self._pending = None
         refusal = ErrorResponse(code=error.code, message=str(error))
-        self.send_frame(msgspec.json.encode(ShardReply(error=refusal)))
+        is_shedding = isinstance(error, OverloadedError) and error.is_shedding
+        self.send_frame(msgspec.json.encode(ShardReply(error=refusal, is_shedding=is_shedding)))

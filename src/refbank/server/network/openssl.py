@@ -18,7 +18,8 @@ from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
-from refbank.server.network.streams import PythonTlsStream, Stream
+from refbank.server.network.libc import get_address
+from refbank.server.network.streams import NativeRead, PythonTlsStream, Stream
 
 # The loader returns the copy that `ssl` uses, unless that one is linked statically.
 _LIBRARY_NAME = "libssl.so.3"
@@ -44,7 +45,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, then the parameters
     "BIO_free_all": (None, c_void_p),
     "ERR_clear_error": (None,),
 }
-_MAX_SHORT_READ_BYTES = 2**12  # Exchanging the GIL would take longer than such a read.
+_MAX_SHORT_BYTES = 2**15  # Exchanging the GIL would take longer than such a read or write.
 # Constants of ssl.h and bio.h.
 _SSL_CTRL_MODE, _SSL_CTRL_SET_READ_AHEAD, _SSL_CTRL_SET_MIN_PROTO_VERSION = 33, 41, 123
 _SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, _SSL_MODE_RELEASE_BUFFERS = 0x2, 0x10
@@ -60,6 +61,7 @@ class _Library:
         for name, signature in _SIGNATURES.items():
             setattr(self, name, ctypes.PYFUNCTYPE(*signature)((name, library)))
             setattr(self, f"{name}_without_gil", ctypes.CFUNCTYPE(*signature)((name, library)))
+            setattr(self, f"{name}_address", get_address(library[name]))
 
 
 class _OpenSslStream(Stream):
@@ -67,7 +69,7 @@ class _OpenSslStream(Stream):
 
     def __init__(self, library: Any, context: int, connection: socket.socket) -> None:
         super().__init__(connection)
-        self._library, self._has_failed, self._is_continuing = library, False, False
+        self._library, self._has_failed = library, False
         parts = (
             library.BIO_new(library.BIO_f_buffer()),
             library.BIO_new_ssl(context, 0),
@@ -92,22 +94,29 @@ class _OpenSslStream(Stream):
         if self._has_failed:
             raise ConnectionResetError("the TLS session was closed or is invalid")
 
+    def prepare_read(self, buffer: memoryview) -> NativeRead:
+        self._raise_if_failed()
+        library, address = self._library, ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        cleanup = library.ERR_clear_error_address
+        return NativeRead(library.BIO_read_address, self._reader, address, len(buffer), cleanup)
+
+    def finish_read(self, buffer: memoryview, result: int) -> int:
+        self._check_result(self._reader, result == len(buffer))
+        if result <= 0:
+            self._raise_if_failed()
+        return max(result, 0)
+
     def read_into(self, buffer: memoryview) -> int:
         self._raise_if_failed()
-        address = ctypes.byref(ctypes.c_char.from_buffer(buffer))
-        # The first read after an event copies a whole read-ahead from the socket.
-        is_short = self._is_continuing and len(buffer) <= _MAX_SHORT_READ_BYTES
-        read = self._library.BIO_read if is_short else self._library.BIO_read_without_gil
-        count: int = read(self._reader, address, len(buffer))
-        self._is_continuing = count == len(buffer)
-        self._check_result(self._reader, self._is_continuing)
-        if count <= 0:
-            self._raise_if_failed()
-        return max(count, 0)
+        address, library = ctypes.byref(ctypes.c_char.from_buffer(buffer)), self._library
+        read = library.BIO_read if len(buffer) <= _MAX_SHORT_BYTES else library.BIO_read_without_gil
+        return self.finish_read(buffer, read(self._reader, address, len(buffer)))
 
     def _send_bytes(self, data: bytes) -> int:
         self._raise_if_failed()
-        count: int = self._library.BIO_write_without_gil(self._writer, data, len(data))
+        library, is_short = self._library, len(data) <= _MAX_SHORT_BYTES
+        write = library.BIO_write if is_short else library.BIO_write_without_gil
+        count: int = write(self._writer, data, len(data))
         self._check_result(self._writer, count > 0)
         self._raise_if_failed()
         return max(count, 0)

@@ -6,9 +6,19 @@ import contextlib
 import socket
 import ssl
 from collections import deque
-from typing import cast
+from typing import NamedTuple, cast
 
 _WRITE_BYTES = 2**18
+
+
+class NativeRead(NamedTuple):
+    """The C call `function(handle, address, size)`, followed by `cleanup()` on the same thread."""
+
+    function: int
+    handle: int
+    address: int
+    size: int
+    cleanup: int
 
 
 class Stream:
@@ -30,6 +40,13 @@ class Stream:
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
             return 0
         raise ConnectionResetError("the peer closed the connection")
+
+    def prepare_read(self, buffer: memoryview) -> NativeRead | None:
+        """Return `read_into` as a C call if it is one. Its result goes to `finish_read`."""
+        return None
+
+    def finish_read(self, buffer: memoryview, result: int) -> int:
+        raise NotImplementedError
 
     def _send_bytes(self, data: bytes) -> int:
         """After a result of 0, the next call must have the same `data`."""

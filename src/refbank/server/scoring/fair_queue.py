@@ -17,14 +17,20 @@ from typing import Generic, TypeVar
 
 from refbank.errors import OverloadedError
 from refbank.protocol.call_options import Priority
+from refbank.protocol.scores import ProbeReply
 
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
+# A node that refuses this share of the ordinary jobs is *shedding*. No queue can absorb its excess,
+# so its probes invite only enough jobs to keep it busy, and none is received in vain.
+_SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.12
+_DECISIONS_PER_WORKER = 100  # over which that share is averaged
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
 _DECAY_SECONDS = 2.0
 _ALLOWED_CORE_COUNT, _ALLOWED_RATIO_TO_MEDIAN = 0.25, 4.0
 _ALLOWED_SECONDS = _ALLOWED_CORE_COUNT * _DECAY_SECONDS
 _MIN_JOB_LOAD_SECONDS = _ALLOWED_SECONDS / 12  # so a flood shows before it has used any time
+_EVENT_SECONDS = 0.0005  # about what receiving a part takes
 _DOUBLING_DELAY_SECONDS = 2.0  # for each doubling of an excess
 _BACKGROUND_DELAY_SECONDS = 4.0
 _DELAYED_SHARE = 0.1  # of one worker: the most that a delayed search keeps on an overloaded node
@@ -87,6 +93,7 @@ class Job:
     merge_key: Hashable = None  # equal for jobs that one search can answer; None for no other
     used_seconds: float = 0.0
     # Set by the queue.
+    open_seconds: float = 0.0  # its part of its account's
     account: Account = field(init=False)
     estimated_seconds: float = field(init=False)
     allowed_seconds: float = field(init=False)  # more time than this delays the job
@@ -114,6 +121,13 @@ class Batch(Generic[J]):
         """For merged jobs: whether one of them is probably delaying the others."""
         return self.used_seconds > 2 * self.estimated_seconds + _OVERRUN_SECONDS
 
+    @property
+    def ordinary_seconds(self) -> float:
+        """Return the time after which the batch is delayed."""
+        first = self.jobs[0]
+        seconds = (first.allowed_seconds - first.used_seconds) * len(self.jobs)
+        return 0.0 if first.is_delayed else seconds
+
     def has_room(self, seconds_per_worker: float) -> bool:
         seconds = max(self.estimated_seconds, self.used_seconds)
         return self.is_joinable and self.worker_count * seconds_per_worker < seconds
@@ -125,12 +139,14 @@ class FairQueue(Generic[J]):
         self.waiting: list[J] = []  # in order of rank
         self.running: list[Batch[J]] = []  # in order of their start
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
+        self.inflow = 0, 0.0  # the requests that are being decrypted, and their longest wait
+        self._refused_share = 0.0
         self._accounts: dict[AccountKey, Account] = {}
         self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
         self._allowed_seconds, self._ranked_at = _ALLOWED_SECONDS, -math.inf
         self._seconds_per_patch: dict[Hashable, float] = {}  # of ordinary jobs, for new accounts
         self._ordinary_usage, self._usage = DecayingSum(), DecayingSum()
-        self._busy_seconds = DecayingSum()  # also for sockets, the GIL, a disk or a core
+        self._busy_seconds = DecayingSum()  # also for the GIL, a disk or a core
 
     def get_utilization(self, now: float, *, is_ordinary: bool = False) -> float:
         """Return the recent share of the workers' time that all jobs, or ordinary ones, used."""
@@ -179,13 +195,11 @@ class FairQueue(Generic[J]):
         delay_seconds = self._compute_account_delay(job.account, now) + own_delay
         job.rank, job.is_delayed = job.queued_at + delay_seconds, delay_seconds > 0
 
-    def is_delayed(self, key: AccountKey, now: float) -> bool:
-        account = self._accounts.get(key)
-        return account is not None and self._compute_account_delay(account, now) > 0
-
     # Admission
 
-    def _measure_backlog(self, account: Account, rank: float, now: float) -> tuple[float, bool]:
+    def _measure_backlog(
+        self, account: Account, rank: float, max_seconds: float, now: float
+    ) -> tuple[float, bool]:
         """Return the expected wait of a job of `rank`, and whether that is too long."""
         is_delayed = rank > now
         if is_delayed:
@@ -199,40 +213,59 @@ class FairQueue(Generic[J]):
                 seconds += max(batch.estimated_seconds - batch.used_seconds, 0.0)
         usage = self._usage.value + _OVERRUN_SECONDS  # Both sums decay and are updated together.
         seconds *= (self._busy_seconds.value + _OVERRUN_SECONDS) / usage / self._worker_count
+        count, seconds = count + self.inflow[0], seconds + self.inflow[1]
         # Searches of any length may wait until each worker has a next one.
-        return seconds, seconds > MAX_BACKLOG_SECONDS and count >= self._worker_count
+        return seconds, seconds > max_seconds and count >= self._worker_count
 
-    def measure_backlog(self, key: AccountKey, now: float) -> tuple[float, bool]:
-        """Return the backlog that the account's next job would meet, and whether it is full."""
+    @property
+    def _is_shedding(self) -> bool:
+        return self._refused_share > _SHEDDING_SHARE
+
+    def _record_decision(self, *, is_refused: bool) -> None:
+        count = _DECISIONS_PER_WORKER * self._worker_count
+        self._refused_share += (is_refused - self._refused_share) / count
+
+    def answer_probe(self, key: AccountKey, now: float) -> ProbeReply:
+        """Return the backlog that the account's next job would meet."""
         account = self._open_account(key, now)
-        return self._measure_backlog(account, now + self._compute_account_delay(account, now), now)
+        delay_seconds = self._compute_account_delay(account, now)
+        max_seconds = _SHEDDING_BACKLOG_SECONDS if self._is_shedding else MAX_BACKLOG_SECONDS
+        seconds, is_full = self._measure_backlog(account, now + delay_seconds, max_seconds, now)
+        if is_full and not delay_seconds:
+            self._record_decision(is_refused=True)
+        return ProbeReply(backlog_seconds=seconds, is_full=is_full, is_shedding=self._is_shedding)
 
     def add_job(self, job: J, now: float) -> None:
         """Raise OverloadedError if the backlog is full. A job without patches always fits."""
         job.account = account = self._open_account(job.account_key, now)
+        usual_cost = self._seconds_per_patch.get(job.workload)
         if (cost := account.seconds_per_patch.get(job.workload)) is None:
-            job.merge_key, cost = None, self._seconds_per_patch.get(job.workload)
+            job.merge_key, cost = None, usual_cost
         job.estimated_seconds = job.patch_count * (cost or _INITIAL_SECONDS_PER_PATCH)
-        allowed_seconds = _OVERRUN_RATIO * job.estimated_seconds + _OVERRUN_SECONDS
-        job.allowed_seconds = min(allowed_seconds if cost else math.inf, _ALLOWED_SECONDS)
+        usual_seconds = job.patch_count * usual_cost if usual_cost else math.inf
+        job.allowed_seconds = min(
+            _OVERRUN_RATIO * usual_seconds + _OVERRUN_SECONDS, _ALLOWED_SECONDS
+        )
         job.queued_at = now
-        self._count_open_job(job, 1)
+        if job.patch_count:
+            _set_open_seconds(job, max(job.estimated_seconds, _MIN_JOB_LOAD_SECONDS))
         self._rank_job(job, now)
-        if job.patch_count and self._measure_backlog(account, job.rank, now)[1]:
-            self._count_open_job(job, -1)
+        is_full = (
+            job.patch_count > 0
+            and self._measure_backlog(account, job.rank, MAX_BACKLOG_SECONDS, now)[1]
+        )
+        if not job.is_delayed:
+            self._record_decision(is_refused=is_full)
+        if is_full:
+            _set_open_seconds(job, 0.0)
             credential_id, priority = job.account_key
             raise OverloadedError(
                 f"this node's scoring queue is full for credential_id={credential_id!r} at "
                 f"priority={priority!r}"
-                + ("; send fewer requests at a time" if job.is_delayed else "")
+                + ("; send fewer requests at a time" if job.is_delayed else ""),
+                is_shedding=self._is_shedding,
             )
         self._insert_job(job)
-
-    def _count_open_job(self, job: J, sign: int) -> None:
-        if job.patch_count:
-            seconds = max(job.estimated_seconds, _MIN_JOB_LOAD_SECONDS)
-            seconds = job.account.open_seconds + sign * seconds
-            job.account.open_seconds = seconds if seconds > _MIN_JOB_LOAD_SECONDS / 2 else 0.0
 
     def _insert_job(self, job: J) -> None:
         bisect.insort_right(self.waiting, job, key=_get_rank)
@@ -251,7 +284,7 @@ class FairQueue(Generic[J]):
         """Remove `job` if it is waiting."""
         if job in self.waiting:
             self._remove_waiting_job(job)
-            self._count_open_job(job, -1)
+            _set_open_seconds(job, 0.0)
 
     # Work for the workers
 
@@ -314,8 +347,11 @@ class FairQueue(Generic[J]):
 
     # Measured time
 
-    def charge_account(self, key: AccountKey, seconds: float, now: float) -> None:
-        self._open_account(key, now).usage.add_value(seconds, now)
+    def charge_event(self, key: AccountKey, now: float) -> bool:
+        """Charge the event of a socket. Return whether the account is delayed."""
+        account = self._open_account(key, now)
+        account.usage.add_value(_EVENT_SECONDS, now)
+        return self._compute_account_delay(account, now) > 0
 
     def charge_batch(
         self, batch: Batch[J], seconds: float, busy_seconds: float, now: float
@@ -337,6 +373,12 @@ class FairQueue(Generic[J]):
             self._ordinary_usage.add_value(seconds, now)
         if batch in self.running:  # After a split, a late worker finds `first` waiting.
             self._rank_job(first, now)
+            is_new_overrun = first.open_seconds < _ALLOWED_SECONDS and len(batch.jobs) == 1
+            if is_new_overrun and first.used_seconds > first.allowed_seconds:
+                # The account's other jobs are probably as slow. They need not each prove it.
+                _set_open_seconds(first, _ALLOWED_SECONDS)
+                if first.account.open_seconds > _ALLOWED_SECONDS + _MIN_JOB_LOAD_SECONDS / 2:
+                    self._rank_all_jobs(now)
 
     def split_batch(self, batch: Batch[J], jobs: Collection[J]) -> None:
         """Queue `jobs` again to run singly, and drop the batch's other ones."""
@@ -346,7 +388,7 @@ class FairQueue(Generic[J]):
                 job.merge_key, job.used_seconds = None, 0.0
                 self._insert_job(job)
             else:
-                self._count_open_job(job, -1)
+                _set_open_seconds(job, 0.0)
 
     def finish_batch(self, batch: Batch[J], *, is_complete: bool) -> None:
         self.running.remove(batch)
@@ -354,12 +396,19 @@ class FairQueue(Generic[J]):
         # The time of an incomplete search is a lower bound.
         has_sample = patch_count and (is_complete or batch.used_seconds > batch.estimated_seconds)
         for job in batch.jobs:
-            self._count_open_job(job, -1)
+            _set_open_seconds(job, 0.0)
             if has_sample:
                 sample = batch.used_seconds / patch_count
                 _update_cost(job.account.seconds_per_patch, job.workload, sample)
-                if not job.is_delayed:
+                if is_complete and (not job.is_delayed or job.used_seconds > job.allowed_seconds):
+                    # If every station's parts become slow, the usual cost follows in steps.
+                    sample = min(sample, job.allowed_seconds / job.patch_count)
                     _update_cost(self._seconds_per_patch, job.workload, sample)
+
+
+def _set_open_seconds(job: Job, seconds: float) -> None:
+    total_seconds, job.open_seconds = job.account.open_seconds + seconds - job.open_seconds, seconds
+    job.account.open_seconds = total_seconds if total_seconds > _MIN_JOB_LOAD_SECONDS / 2 else 0.0
 
 
 def _update_cost(costs: dict[Hashable, float], workload: Hashable, sample: float) -> None:

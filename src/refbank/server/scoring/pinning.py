@@ -12,6 +12,7 @@ import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from threading import Thread
 
 # Of the workers' time in the run queue to that on a core. The node's other threads cause less.
 _MAX_WAIT_RATIO = 0.3
@@ -45,8 +46,11 @@ class Pinning:
         return [{core} for core in sorted(cores)]
 
 
-def update_affinities(pinning: Pinning, worker_ids: Sequence[int]) -> None:
+def update_affinities(
+    pinning: Pinning, workers: Sequence[Thread], dispatcher: Thread, readers: Sequence[Thread]
+) -> None:
     """Call it periodically. It also frees the threads that inherited a worker's core."""
+    worker_ids = [thread.native_id for thread in workers]
     with contextlib.suppress(AttributeError, OSError, ValueError):  # Pinning only gains speed.
         cores, run_seconds, wait_seconds = os.sched_getaffinity(os.getpid()), 0.0, 0.0
         for worker_id in worker_ids:
@@ -58,6 +62,9 @@ def update_affinities(pinning: Pinning, worker_ids: Sequence[int]) -> None:
             cores, len(worker_ids), run_seconds, wait_seconds, time.monotonic()
         )
         expected_cores = dict(zip(worker_ids, selected, strict=True))
+        # The first worker is the last to get work. A part would displace the dispatcher's caches.
+        expected_cores[dispatcher.native_id] = selected[0]
+        expected_cores |= {thread.native_id: cores - selected[0] or cores for thread in readers}
         for thread_id in map(int, os.listdir("/proc/self/task")):
             with contextlib.suppress(ProcessLookupError):
                 if os.sched_getaffinity(thread_id) != (

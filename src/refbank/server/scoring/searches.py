@@ -6,10 +6,8 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
 from refbank.errors import RefbankError, UnavailableError
-from refbank.search import CPU_BACKEND, Cancellation, ExactIndex
+from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, concatenate_patches
 from refbank.server.scoring.fair_queue import Job
 from refbank.vectors import Distances, VectorIds, Vectors
 
@@ -48,7 +46,7 @@ def search_jobs(jobs: Sequence[SearchJob], cancellation: Cancellation) -> list[S
     first = jobs[0]
     distances, vector_ids = CPU_BACKEND.search_indexes(
         first.indexes,
-        np.concatenate([job.patches for job in jobs]) if len(jobs) > 1 else first.patches,
+        concatenate_patches([job.patches for job in jobs]),
         upper_bounds=first.upper_bounds,
         excluded_row_ids=first.excluded_ids,
         top_count=first.top_count,

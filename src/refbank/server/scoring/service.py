@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
+import functools
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -21,7 +22,9 @@ from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.pinning import Pinning, update_affinities
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
 from refbank.server.scoring.statistics import ScoringStatistics
@@ -30,6 +33,8 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
 _OLD_VERSION_WAIT_SECONDS = 10.0
+_WORKERS_PER_READER = 2
+_MAX_SHARED_LOAD = 1.3
 
 
 class NotLoadedError(UnavailableError):
@@ -89,13 +94,31 @@ class ScoringService:
     ) -> None:
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.workers = placement, workers
-        self.statistics = ScoringStatistics()
+        self.dispatcher = Dispatcher(math.ceil(workers.thread_count / _WORKERS_PER_READER))
+        self.statistics, self._pinning = ScoringStatistics(), Pinning()
         self._health = NodeHealth(transport)
         self._fan_outs: dict[str, FanOut] = {}
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
+        self.dispatcher.start()
         self.workers.start()
+
+    def stop(self) -> None:
+        self.workers.stop()
+        self.dispatcher.stop()
+
+    async def supervise_threads(self) -> None:
+        """Call it periodically."""
+        self.workers.cancel_abandoned_searches()  # Workers that wait for a disk notice no deadline.
+        self.dispatcher.call_soon(self.dispatcher.supervise_channels)
+        dispatcher = self.dispatcher
+        # Every worker waits for a dispatcher that shares its core. From here on, that loses more.
+        is_busy = dispatcher.core_share * self.workers.thread_count > _MAX_SHARED_LOAD
+        self.workers.is_first_paused = is_busy and self.workers.thread_count > 2
+        update_affinities(
+            self._pinning, self.workers.threads, dispatcher.thread, dispatcher.readers.threads
+        )
 
     async def find_route(self, name: str) -> Route:
         catalog = self._coordinator.catalog
@@ -171,7 +194,7 @@ class ScoringService:
             top_count=query.top_count,
             sufficient_distance=query.sufficient_distance,
             deadline=math.inf if options.deadline is None else options.deadline,
-            deliver_outcome=deliver_outcome,
+            deliver_outcome=functools.partial(self.dispatcher.call_soon, deliver_outcome),
         )
 
     async def score_loaded_bank(

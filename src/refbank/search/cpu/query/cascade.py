@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from refbank.search.cpu.format.layout import (
@@ -74,7 +75,7 @@ _NEW_SCHEDULE[["unclaimed", "incomplete", "task_count", "step"]] = 1, 1, 1, STAR
 
 def create_schedule() -> NDArray[Any]:
     """Return the `SCHEDULE` of a search that has not started."""
-    return _NEW_SCHEDULE.copy()
+    return np.frombuffer(bytearray(_NEW_SCHEDULE.tobytes()), SCHEDULE.record_dtype)
 
 
 def is_finished(schedule: NDArray[Any]) -> bool:

@@ -29,9 +29,10 @@ from refbank.search.cpu.query.workspace import (
     release_workspace,
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import Struct, create_struct
+from refbank.search.cpu.runtime.compiler import compile_cached
+from refbank.search.cpu.runtime.structs import Struct, create_struct, view_struct
 from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
-from refbank.vectors import Distances, Vectors
+from refbank.vectors import Distances, VectorIds, Vectors
 
 # Each thread takes whole batches if there are this many for it. Otherwise, they share each batch.
 MIN_THREAD_BATCHES = 2
@@ -61,7 +62,8 @@ class Search:
         cancellation.raise_if_cancelled()
         self._scopes, self._patches, self._thread_count = scopes, patches, thread_count
         self._cancellation = cancellation
-        self.queries: NDArray[Any] = _NEW_QUERY.repeat(len(patches))
+        self._query_bytes = np.frombuffer(bytearray(_NEW_QUERY.tobytes()) * len(patches), np.uint8)
+        self.queries: NDArray[Any] = np.frombuffer(self._query_bytes, QUERY.record_dtype)
 
     @cached_property
     def _norms(self) -> Distances:
@@ -250,8 +252,22 @@ class Search:
         self.find_nearest(others, sufficient_distance=threshold)
 
     def get_distances(self) -> Distances:
-        """Return the distances, with infinity for the patches that have no row yet."""
-        return np.where(self.queries["row_id"] < 0, np.inf, self.queries["distance"])
+        return self.get_results()[0]
+
+    def get_results(self) -> tuple[Distances, VectorIds]:
+        """Return the distances and row IDs, with infinity for the patches that have no row yet."""
+        results = np.empty(len(self.queries)), np.empty(len(self.queries), np.int64)
+        _copy_results(self._query_bytes, *results)
+        return results
+
+
+@partial(compile_cached, nogil=False)
+def _copy_results(argument: Any, distances: Distances, row_ids: VectorIds) -> None:
+    """NumPy would release the GIL three times for this."""
+    queries = view_struct(argument, QUERY)
+    for index in range(len(distances)):
+        row_ids[index] = queries[index].row_id
+        distances[index] = np.inf if row_ids[index] < 0 else queries[index].distance
 
 
 def _run_slice(search: Struct, min_sizes: tuple[int, ...], owner_id: int, seconds: float) -> bool:

@@ -7,7 +7,6 @@ reordered, also in a `fastmath` caller, so every CPU returns the same bits.
 
 from __future__ import annotations
 
-import functools
 from typing import Any
 
 import numpy as np
@@ -15,12 +14,11 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
-from numpy.typing import NDArray
 
-from refbank.search.cpu.runtime.compiler import compile_cached, compile_entry_point
+from refbank.search.cpu.runtime.compiler import compile_entry_point
 from refbank.search.cpu.runtime.simd import INT64, emit_call, emit_load, emit_shuffle
 from refbank.search.cpu.runtime.structs import StructType, create_struct, view_struct
-from refbank.vectors import MAX_MAGNITUDE, Distances, Vectors
+from refbank.vectors import Distances, Vectors
 
 LANE_COUNT = 16
 # Numba adds a caller's fast-math flags only to instructions that have no flag.
@@ -108,20 +106,3 @@ def compute_distances(first: Vectors, second: Vectors) -> Distances:
         distances=distances,
     ).run_kernel(_compute_row_distances)
     return distances
-
-
-_MAX_MAGNITUDE_BITS = int(np.float32(MAX_MAGNITUDE).view(np.int32))
-
-
-@functools.partial(compile_cached, nogil=False)
-def _find_max_magnitude_bits(bits: NDArray[np.int32]) -> int:
-    """Without their sign, the bits of floats have the order of their magnitudes, with NaN last."""
-    result = np.int32(0)
-    for index in range(len(bits)):
-        result = max(result, np.int32(bits[index] & 0x7FFFFFFF))
-    return int(result)
-
-
-def has_valid_values(rows: Vectors) -> bool:
-    """Check the values as `convert_to_rows` does, in less time than exchanging the GIL takes."""
-    return bool(_find_max_magnitude_bits(rows.ravel().view(np.int32)) <= _MAX_MAGNITUDE_BITS)

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
+from struct import pack, pack_into
 from typing import Any
 
 import numpy as np
@@ -47,6 +48,10 @@ class StructType(types.Type):  # type: ignore[misc]
             ],
             align=True,
         )
+        # `struct` takes a fraction of the time of NumPy's records, which counts under the GIL.
+        dtypes = [self.record_dtype[field] for field in fields]
+        widest = max(dtypes, key=operator.attrgetter("alignment"))
+        self.format = "".join(dtype.char for dtype in dtypes) + f"0{widest.char}"
         # For each field, the dtype of the array that it points to, or None for a number.
         self.target_dtypes = {
             field: None if isinstance(type_, types.Number) else _get_target_dtype(type_)
@@ -68,16 +73,16 @@ class Struct:
 
     def __init__(self, struct_type: StructType, records: Sequence[dict[str, Any]]) -> None:
         self._type, self._records = struct_type, records
-        rows = [
-            tuple(
-                [
+        content = bytearray()
+        for record in records:
+            content += pack(
+                struct_type.format,
+                *[
                     record[name] if dtype is None else _get_address(record[name], dtype)
                     for name, dtype in struct_type.target_dtypes.items()
-                ]
+                ],
             )
-            for record in records
-        ]
-        self._bytes = np.array(rows, struct_type.record_dtype).view(np.uint8)
+        self._bytes = np.frombuffer(content, np.uint8)
 
     @cached_property
     def address(self) -> int:
@@ -96,14 +101,15 @@ class Struct:
         copy = Struct.__new__(Struct)
         copy._type, copy._records = self._type, [self._records[0] | fields]
         copy._bytes = self._bytes.copy()
-        record = copy._bytes.view(self._type.record_dtype)
+        layout: Any = self._type.record_dtype.fields
         for name, value in fields.items():
-            record[name] = value.address if isinstance(value, Struct) else value
+            (dtype, offset), number = layout[name], getattr(value, "address", value)
+            pack_into(dtype.char, copy._bytes.data, offset, number)
         return copy
 
-    def run_kernel(self, kernel: Kernel) -> None:
-        """Call an entry point, which reads its argument with `view_struct`."""
-        kernel(self._bytes)
+    def run_kernel(self, kernel: Kernel, *arguments: Any) -> Any:
+        """Call an entry point, which reads its first argument with `view_struct`."""
+        return kernel(self._bytes, *arguments)
 
 
 def create_struct(struct_type: StructType, **fields: Any) -> Struct:

@@ -138,7 +138,7 @@ def _plan_step(search: StructPointer) -> int:
     if schedule.step == SELECT_STEP:
         schedule.cell_count, schedule.cell_end = list_cells(search), 0
     schedule.cell_start = end = start = schedule.cell_end
-    while end < schedule.cell_count and shared.active_cells[end].cost <= schedule.split_cost:
+    while end < schedule.cell_count and not shared.active_cells[end].is_split:
         end += 1
     schedule.large_task_count = min(end, schedule.large_cell_count) - start
     if start == schedule.cell_count:

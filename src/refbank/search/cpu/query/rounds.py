@@ -12,6 +12,7 @@ from refbank.search.cpu.format.layout import (
     LEAF_ROWS,
 )
 from refbank.search.cpu.format.projection import (
+    ABSOLUTE_MARGIN,
     INFINITY,
     ZERO,
 )
@@ -44,6 +45,7 @@ LARGE_CELL_SHARE, MIN_LARGE_COST = 1 / 128, 1024  # A large cell exceeds both.
 # amortize two more steps.
 SPLIT_SHARE, MIN_SPLIT_COST = 0.5, 8192
 MAX_SLICED_COST = 250e3  # about 10 ms if nothing prunes; a costlier cell would overrun a time slice
+MIN_SCANNED_SHARE = 1 / 8  # bounds that overrun if the estimate of the pruning is wrong
 
 
 @compile_inline
@@ -197,7 +199,27 @@ def _defer_cell(search: StructPointer, subindex: StructPointer, active: StructPo
 @compile_inline
 def _copy_cell(source: StructPointer, target: StructPointer) -> None:
     target.subindex, target.cell, target.column = source.subindex, source.cell, source.column
-    target.is_seed_only, target.cost = source.is_seed_only, source.cost
+    target.is_seed_only, target.is_split = source.is_seed_only, source.is_split
+    target.cost = source.cost
+
+
+@compile_inline
+def _select_split_cells(search: StructPointer, cell_count: int, total_cost: int) -> None:
+    """Split the cells that would unbalance the threads, or overrun a time slice."""
+    open_count, thread_count = search.schedule.open_count, count_threads(search)
+    balanced_cost, mean_square = max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST), 0.0
+    may_overrun = search.slice_nanoseconds != 0 and total_cost > MAX_SLICED_COST
+    for position in range(open_count if may_overrun else 0):
+        bound = np.float64(search.queries[search.shared.open_queries[position]].bound)
+        mean_square += bound * bound / open_count if bound >= 0 else 0.0
+    for index in range(cell_count):
+        active = search.shared.unordered_cells[index]
+        active.is_split = thread_count > 1 and active.cost > balanced_cost
+        if may_overrun and active.cost > MAX_SLICED_COST:
+            # Boxes leave about this share of the leaves, and all once a bound spans the cell.
+            radius = search.subindexes[active.subindex].partition.cells[active.cell].typical_radius
+            share = max((mean_square / (radius + ABSOLUTE_MARGIN) ** 2) ** 2, MIN_SCANNED_SHARE)
+            active.is_split |= active.cost * share > MAX_SLICED_COST
 
 
 @compile_inline
@@ -208,11 +230,8 @@ def _order_cells(search: StructPointer, cell_count: int, total_cost: int) -> Non
     containing round, the first subindexes must set the bounds that rule out the later ones.
     """
     schedule, cells = search.schedule, search.shared.active_cells
-    unordered, thread_count = search.shared.unordered_cells, count_threads(search)
-    split_cost = MAX_SLICED_COST if search.slice_nanoseconds else total_cost
-    if thread_count > 1:
-        split_cost = min(split_cost, max(SPLIT_SHARE * total_cost / thread_count, MIN_SPLIT_COST))
-    large_cost, count = min(split_cost, max(LARGE_CELL_SHARE * total_cost, MIN_LARGE_COST)), 0
+    unordered, count = search.shared.unordered_cells, 0
+    large_cost = max(LARGE_CELL_SHARE * total_cost, MIN_LARGE_COST)
     if schedule.round_index == CONTAINING_ROUND:
         large_cost = total_cost
     for index in range(cell_count):
@@ -222,7 +241,7 @@ def _order_cells(search: StructPointer, cell_count: int, total_cost: int) -> Non
                 _copy_cell(cells[position - 1], cells[position])
                 position -= 1
             _copy_cell(unordered[index], cells[position])
-    schedule.large_cell_count, schedule.split_cost = count, split_cost
+    schedule.large_cell_count = count
     for index in range(cell_count):
         if unordered[index].cost <= large_cost:
             _copy_cell(unordered[index], cells[count])
@@ -259,6 +278,7 @@ def list_cells(search: StructPointer) -> int:
                 active.cost = (SLOT_COST + BOX_LANES * group_count) * counts[active.column]
                 total_cost += active.cost
         first_column += subindex.center_codes.block_count * LEAF_ROWS
+    _select_split_cells(search, cell_count, total_cost)
     _order_cells(search, cell_count, total_cost)
     return cell_count
 

@@ -125,7 +125,13 @@ SLOT_TABLE = StructType(
 )
 # A cell that has members in the current round.
 ACTIVE_CELL = StructType(
-    "ActiveCell", subindex=int32, cell=int32, column=int32, is_seed_only=int32, cost=int64
+    "ActiveCell",
+    subindex=int32,
+    cell=int32,
+    column=int32,
+    is_seed_only=int32,
+    is_split=int32,  # All threads search it together.
+    cost=int64,
 )
 # A query's int8 offset from a subindex's origin, whose decoded `square` and `norm` these are.
 COARSE_QUERY = StructType(
@@ -162,7 +168,6 @@ SCHEDULE = StructType(
     open_count=int64,
     cell_count=int64,
     large_cell_count=int64,
-    split_cost=int64,  # All threads search a costlier cell together.
     cell_start=int64,  # of the step's range of `active_cells`
     cell_end=int64,
     split_member_count=int64,

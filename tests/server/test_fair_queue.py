@@ -58,6 +58,8 @@ class SimulatedNode:
             self.used_seconds[job.flow] += STEP_SECONDS
             if job.used_seconds >= job.seconds - 1e-9:
                 self.queue.finish_batch(stack.pop(), is_complete=True)
+                if stack:
+                    stack[-1].worker_count += 1
                 self.latencies[job.flow].append(self.now + STEP_SECONDS - job.arrived_at)
 
     def run(self, seconds, *sources):
@@ -196,7 +198,7 @@ def test_only_measured_jobs_of_one_version_are_merged_and_idle_workers_get_a_sha
     assert batches == [[new], jobs[:4], jobs[4:], [other]]
 
 
-@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.004, (1, 1)), (0.19, (4, 8))])
+@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.004, (1, 1)), (0.12, (5, 8))])
 def test_long_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds, expected_counts):
     node = SimulatedNode(8)
     node.run(1.0, (1.0, HEALTHY, seconds))

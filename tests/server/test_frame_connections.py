@@ -179,3 +179,20 @@ def test_session_is_not_freed_while_a_reader_has_it(open_link, monkeypatch):
         assert link.stream.socket.fileno() != -1
     link.call_and_wait(lambda: None)
     wait_until(lambda: link.stream.socket.fileno() == -1)
+
+
+def test_bulk_frame_is_read_only_in_its_turn_on_a_worker(open_link):
+    link, body = open_link(), np.random.default_rng(0).bytes(40_000)
+    workers, link.connection.max_live_bytes = link.connection.workers, len(body) - 1
+    link.socket.sendall(encode_frame(b"live", body[1:]))
+    assert link.read_frame() == (b"live", body[1:])
+    link.socket.sendall(encode_frame(b"bulk", body))
+    wait_until(lambda: workers._queue.waiting)
+    workers.start()
+    assert link.read_frame() == (b"bulk", body)
+    link.socket.sendall(encode_frame(b"bulk", 150 * body))
+    assert link.read_frame() == (b"bulk", 150 * body)
+    link.socket.sendall(encode_frame(b"bulk", 3 * body)[: len(body)])
+    link.socket.shutdown(socket.SHUT_WR)
+    link.is_closed.wait()
+    workers.stop()

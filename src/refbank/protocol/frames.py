@@ -55,7 +55,7 @@ class FrameParser:
         self.missing_bytes = 0  # of a frame whose prefix is complete
         self._prefix, self._prefix_bytes = memoryview(bytearray(_PREFIX.size)), 0
         self._payload: memoryview | None = None  # None while a frame is discarded
-        self._body_bytes = 0
+        self.body_bytes = 0
 
     def get_buffer(self) -> memoryview:
         """Return where the next bytes go. It never extends beyond the current frame."""
@@ -73,17 +73,17 @@ class FrameParser:
             self._prefix_bytes = (self._prefix_bytes + count) % _PREFIX.size
             if self._prefix_bytes:
                 return None
-            header_bytes, self._body_bytes = sizes = _PREFIX.unpack(self._prefix)
+            header_bytes, self.body_bytes = sizes = _PREFIX.unpack(self._prefix)
             if sizes == _CANCELLATION_SIZES:
                 return CANCELLATION
-            if header_bytes > MAX_FRAME_HEADER_BYTES or self._body_bytes > MAX_FRAME_BODY_BYTES:
+            if header_bytes > MAX_FRAME_HEADER_BYTES or self.body_bytes > MAX_FRAME_BODY_BYTES:
                 raise ConnectionAbortedError(f"a frame's header and body have {sizes} bytes")
-            self.missing_bytes = header_bytes + self._body_bytes
+            self.missing_bytes = header_bytes + self.body_bytes
             self._payload = np.empty(self.missing_bytes, np.uint8).data
         if self.missing_bytes:
             return None
         payload, self._payload = self._payload or memoryview(b""), None
-        return Frame(payload[self._body_bytes :], payload[: self._body_bytes])
+        return Frame(payload[self.body_bytes :], payload[: self.body_bytes])
 
     def count_new_memory(self, count: int) -> int:
         """Return the memory that the `count` bytes of the last `record_bytes` have taken."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import logging
 import math
@@ -40,14 +41,15 @@ class FrameConnection:
         reservation: Reservation,
         on_close: Callable[[], object],
     ) -> None:
-        self.account_key: AccountKey = (reservation.credential_id, "live")
+        self._credential_id = reservation.credential_id
+        self.max_live_bytes = math.inf  # of a body; its priority is known only after it
         self.dispatcher, self.workers, self.reservation = dispatcher, workers, reservation
         self._stream, self._descriptor, self._on_close = stream, stream.socket.fileno(), on_close
         self._parser, self._low_watermark = FrameParser(), 1
         self._refusal: OverloadedError | None = None  # of the frame that is being received
         self._expires_at = math.inf  # unless more bytes move
-        self._awaits_reply = self._awaits_turn = self._is_closed = False
-        self._has_reader = self._has_missed_event = False  # while a reader uses the stream
+        self._awaits_reply = self._is_closed = False
+        self._has_reader = self._has_missed_event = False  # while another thread uses the stream
 
     def handle_frame(self, frame: Frame) -> None:
         """Cause one call of `send_frame`, now or later, or raise RefbankError."""
@@ -81,8 +83,8 @@ class FrameConnection:
 
     def close_if_stalled(self) -> None:
         """Enforce the minimum rate of requests and replies."""
-        if time.monotonic() > self._expires_at and not (self._has_reader or self._awaits_turn):
-            self._transfer_bytes(may_use_reader=False)  # The low watermark may hide some.
+        if time.monotonic() > self._expires_at and not self._has_reader:
+            self.serve_socket(may_use_reader=False)  # The low watermark may hide some.
             if time.monotonic() > self._expires_at:
                 self.close()
 
@@ -104,25 +106,15 @@ class FrameConnection:
         else:
             self._expires_at = math.inf
             self.reservation.release_bytes()
-            self.reservation.credential_id = self.account_key[0]
+            self.reservation.credential_id = self._credential_id
 
     def _record_bytes(self, byte_count: int) -> None:
         self._expires_at = extend_deadline(self._expires_at, byte_count, time.monotonic())
 
-    def serve_socket(self) -> None:
-        if self._has_reader or self._awaits_turn:
-            self._has_missed_event = True
-        elif self.workers.request_turn(self.account_key, self._schedule_turn):
-            self._transfer_bytes()
-        else:
-            self._awaits_turn = True
-
-    def _schedule_turn(self) -> None:
-        """A worker calls it."""
-        self.dispatcher.call_soon(self._transfer_bytes)
-
-    def _transfer_bytes(self, *, may_use_reader: bool = True) -> None:
-        self._awaits_turn = self._has_missed_event = False
+    def serve_socket(self, *, may_use_reader: bool = True) -> None:
+        self._has_missed_event = self._has_reader
+        if self._has_reader:
+            return
         stream, remaining_bytes = self._stream, _MAX_READ_BYTES
         try:
             if stream.unsent_bytes and not self._is_closed:
@@ -132,12 +124,8 @@ class FrameConnection:
                     self.dispatcher.call_soon(self.serve_socket)
                     return
                 buffer = self._parser.get_buffer()[:remaining_bytes]
-                is_long = may_use_reader and len(buffer) > _MAX_INLINE_BYTES
-                if is_long and (read := stream.prepare_read(buffer)) is not None:
-                    self._set_low_watermark()
+                if may_use_reader and len(buffer) > _MAX_INLINE_BYTES and self._start_read(buffer):
                     self._has_reader = True
-                    deliver_result = functools.partial(self._finish_read, buffer)
-                    self.dispatcher.readers.start_read(read, deliver_result)
                     return
                 if not (count := stream.read_into(buffer)):
                     self._set_low_watermark()
@@ -148,19 +136,43 @@ class FrameConnection:
         except Exception as error:
             self._close_after_error(error)
 
-    def _finish_read(self, buffer: memoryview, result: int) -> None:
+    def _start_read(self, buffer: memoryview) -> bool:
+        """Return whether another thread reads into `buffer`."""
+        self._set_low_watermark()
+        stream, finish = self._stream, functools.partial(self._finish_read, buffer)
+
+        def read_in_turn() -> None:
+            count: int | None = None
+            with contextlib.suppress(OSError):
+                count = stream.read_into(buffer)
+            self.dispatcher.call_soon(finish, count)
+
+        is_live = self._parser.body_bytes <= self.max_live_bytes
+        key: AccountKey = (self._credential_id, "live" if is_live else "background")
+        if self.workers.delay_read(key, read_in_turn):
+            self._has_missed_event = True  # A short read can leave the stream's end unread.
+            return True
+        if (read := stream.prepare_read(buffer)) is None:
+            return False
+        self.dispatcher.readers.start_read(read, lambda n: finish(stream.finish_read(buffer, n)))
+        return True
+
+    def _finish_read(self, buffer: memoryview, count: int | None) -> None:
+        """`count` is None after a failure."""
         self._has_reader = False
         if self._is_closed:
             self._stream.close()
             return
         try:
-            if count := self._stream.finish_read(buffer, result):
+            if count is None:
+                raise ConnectionResetError
+            if count:
                 self._record_input(count)
         except Exception as error:
             self._close_after_error(error)
             return
         if count == len(buffer) or self._has_missed_event:
-            self._transfer_bytes()
+            self.serve_socket()
         else:
             self._set_low_watermark()
 

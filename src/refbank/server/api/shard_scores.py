@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -18,7 +19,7 @@ from aiohttp import web
 
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
 from refbank.formats import DECODE_ERRORS
-from refbank.protocol.call_options import CallOptions, Extension
+from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, CallOptions, Extension
 from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.frames import (
     EXTENSION_SEPARATOR,
@@ -142,6 +143,9 @@ class _Session(FrameConnection):
             key = (options.caller.credential_id, options.priority)
             self.send_frame(msgspec.json.encode(self.workers.answer_probe(key)))
             return
+        # After a background call, the next large one on this connection is probably bulk too.
+        live_bytes = MAX_LIVE_PATCH_COUNT * len(frame.body) / max(request.patch_count, 1)
+        self.max_live_bytes = math.inf if options.priority == "live" else live_bytes
         if extension.caller is not None:
             self.reservation.transfer_bytes(extension.caller.credential_id)
         check_part_type_access(self._credential, request.part_type)

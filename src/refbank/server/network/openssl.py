@@ -100,17 +100,17 @@ class _OpenSslStream(Stream):
         cleanup = library.ERR_clear_error_address
         return NativeRead(library.BIO_read_address, self._reader, address, len(buffer), cleanup)
 
-    def finish_read(self, buffer: memoryview, result: int) -> int:
+    def finish_read(self, buffer: memoryview, result: int) -> int | None:
         self._check_result(self._reader, result == len(buffer))
-        if result <= 0:
-            self._raise_if_failed()
-        return max(result, 0)
+        return None if result <= 0 and self._has_failed else max(result, 0)
 
     def read_into(self, buffer: memoryview) -> int:
         self._raise_if_failed()
         address, library = ctypes.byref(ctypes.c_char.from_buffer(buffer)), self._library
         read = library.BIO_read if len(buffer) <= _MAX_SHORT_BYTES else library.BIO_read_without_gil
-        return self.finish_read(buffer, read(self._reader, address, len(buffer)))
+        if not (count := self.finish_read(buffer, read(self._reader, address, len(buffer)))):
+            self._raise_if_failed()
+        return count or 0
 
     def _send_bytes(self, data: bytes) -> int:
         self._raise_if_failed()

@@ -45,7 +45,8 @@ class Stream:
         """Return `read_into` as a C call if it is one. Its result goes to `finish_read`."""
         return None
 
-    def finish_read(self, buffer: memoryview, result: int) -> int:
+    def finish_read(self, buffer: memoryview, result: int) -> int | None:
+        """Return the number of bytes read, or None if the connection has failed."""
         raise NotImplementedError
 
     def _send_bytes(self, data: bytes) -> int:

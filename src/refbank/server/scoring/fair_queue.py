@@ -30,7 +30,7 @@ _DECAY_SECONDS = 2.0
 _ALLOWED_CORE_COUNT, _ALLOWED_RATIO_TO_MEDIAN = 0.25, 4.0
 _ALLOWED_SECONDS = _ALLOWED_CORE_COUNT * _DECAY_SECONDS
 _MIN_JOB_LOAD_SECONDS = _ALLOWED_SECONDS / 12  # so a flood shows before it has used any time
-_EVENT_SECONDS = 0.0005  # about what receiving a part takes
+_READ_SECONDS = 0.0005  # about what receiving a part takes
 _DOUBLING_DELAY_SECONDS = 2.0  # for each doubling of an excess
 _BACKGROUND_DELAY_SECONDS = 4.0
 _DELAYED_SHARE = 0.1  # of one worker: the most that a delayed search keeps on an overloaded node
@@ -42,11 +42,12 @@ _SAMPLE_WEIGHT = 0.25
 _OVERRUN_RATIO, _OVERRUN_SECONDS = 4.0, 0.02  # to the estimate, and in addition
 
 # Merging saves up to half of a search, and this much work leaves time for queueing in 100 ms.
-_MAX_MERGED_SECONDS = 0.045
+# Several workers share a larger batch, which gains nothing beyond the second limit.
+_MAX_MERGED_SECONDS, _MAX_SHARED_SECONDS = 0.045, 0.2
 _MAX_MERGED_PATCH_COUNT = 10_240  # one batch of the kernel
 _MERGE_SCAN_COUNT = 64
 # A search gets a worker for this much of its time before later jobs start, and from idle workers.
-_SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER = 0.05, 0.015
+_SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER = 0.025, 0.015
 
 AccountKey = tuple[str, Priority]  # a credential's ID first
 
@@ -136,6 +137,8 @@ class Batch(Generic[J]):
 class FairQueue(Generic[J]):
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
+        shared_seconds = min(_SECONDS_PER_WORKER * worker_count, _MAX_SHARED_SECONDS)
+        self._max_merged_seconds = max(_MAX_MERGED_SECONDS, shared_seconds)
         self.waiting: list[J] = []  # in order of rank
         self.running: list[Batch[J]] = []  # in order of their start
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
@@ -298,10 +301,12 @@ class FairQueue(Generic[J]):
                 and job is not first
                 and job.is_delayed == first.is_delayed
             ]
+            if not first.is_delayed:  # The workers of delayed searches are about to yield.
+                idle_count += sum(b.worker_count for b in self.running if b.jobs[0].is_delayed)
             for job in candidates[: len(candidates) // (idle_count + 1)]:
                 seconds = batch.estimated_seconds + job.estimated_seconds
                 patch_count += job.patch_count
-                if seconds > _MAX_MERGED_SECONDS or patch_count > _MAX_MERGED_PATCH_COUNT:
+                if seconds > self._max_merged_seconds or patch_count > _MAX_MERGED_PATCH_COUNT:
                     break
                 batch.jobs.append(job)
                 batch.estimated_seconds = seconds
@@ -342,15 +347,16 @@ class FairQueue(Generic[J]):
                 if job.rank >= own.rank:
                     break
                 if not job.is_delayed:
+                    batch.worker_count -= 1  # until the worker returns
                     return self._start_batch(job, 0)
         return None
 
     # Measured time
 
-    def charge_event(self, key: AccountKey, now: float) -> bool:
-        """Charge the event of a socket. Return whether the account is delayed."""
+    def charge_read(self, key: AccountKey, now: float) -> bool:
+        """Charge a long read of a socket. Return whether the account is delayed."""
         account = self._open_account(key, now)
-        account.usage.add_value(_EVENT_SECONDS, now)
+        account.usage.add_value(_READ_SECONDS, now)
         return self._compute_account_delay(account, now) > 0
 
     def charge_batch(
@@ -402,8 +408,9 @@ class FairQueue(Generic[J]):
                 _update_cost(job.account.seconds_per_patch, job.workload, sample)
                 if is_complete and (not job.is_delayed or job.used_seconds > job.allowed_seconds):
                     # If every station's parts become slow, the usual cost follows in steps.
-                    sample = min(sample, job.allowed_seconds / job.patch_count)
-                    _update_cost(self._seconds_per_patch, job.workload, sample)
+                    limit = 2 * self._seconds_per_patch.get(job.workload, sample)
+                    usual_sample = min(sample, limit) if job.is_delayed else sample
+                    _update_cost(self._seconds_per_patch, job.workload, usual_sample)
 
 
 def _set_open_seconds(job: Job, seconds: float) -> None:

@@ -34,10 +34,8 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False, kw_only=True)
-class _Turn(Job):
-    """A socket's event of an account beyond its allowance. It waits like the account's searches."""
-
-    start_turn: Callable[[], None]
+class _Read(Job):
+    read: Callable[[], None]
 
 
 @dataclass
@@ -109,14 +107,13 @@ class ScoringWorkers:
     def record_inflow(self, request_count: int, wait_seconds: float) -> None:
         self._queue.inflow = request_count, wait_seconds
 
-    def request_turn(self, key: AccountKey, start_turn: Callable[[], None]) -> bool:
-        """Return whether a socket may be served now. Otherwise a worker calls `start_turn`."""
+    def delay_read(self, key: AccountKey, read: Callable[[], None]) -> bool:
+        """Return whether the account is delayed. A worker then calls `read` in its turn."""
         with self._lock:
-            now = time.monotonic()
-            if not self._queue.charge_event(key, now) or not self._queue.waiting:
-                return True
-            self._queue.add_job(_Turn(account_key=key, start_turn=start_turn), now)
-        return False
+            if is_delayed := self._queue.charge_read(key, now := time.monotonic()):
+                self._queue.add_job(_Read(account_key=key, read=read), now)
+                self._wake_worker()
+        return is_delayed
 
     def cancel_job(self, job: SearchJob) -> None:
         with self._lock:
@@ -212,17 +209,18 @@ class ScoringWorkers:
             with self._lock:
                 if (urgent := self._queue.claim_urgent_work(batch)) is None:
                     return
-                batch.worker_count -= 1
                 self._wake_worker()
             self._run_batch(urgent)
             with self._lock:
                 batch.worker_count += 1
 
     def _run_batch(self, batch: Batch[Job]) -> None:
-        if isinstance(first := batch.jobs[0], _Turn):
+        if isinstance(first := batch.jobs[0], _Read):
             with self._lock:
                 self._queue.finish_batch(batch, is_complete=True)
-            first.start_turn()
+            first.read()
+            self._state.take_seconds()  # The account has paid, and the next search must not.
+            self._state.busy_since = time.monotonic()
             return
         search, now = _Search(cast(list[SearchJob], batch.jobs)), time.monotonic()
         with self._lock:

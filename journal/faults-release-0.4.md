@@ -100,4 +100,5 @@ one's wake-up (it can, but it then wakes the next itself).
 - Of the 23 reproductions of reported faults in verdicts, promises and platforms, 22 pass on 0f4f712 or
   later. The other looks for a `memfd`, which no longer exists: stations share rows through the file cache.
 
-Not checked: separate machines, Windows, ARM, and a bank of 2M rows under faults.
+Not checked: Windows, ARM, and a bank of 2M rows under faults. [Separate machines](faults-machines-0.4.md)
+came later.

@@ -39,6 +39,14 @@ def test_reservations_add_up_until_they_are_released_or_expire(tmp_path, monkeyp
     assert not try_reserve("door", 1, now=60) and try_reserve("door", 300, now=3600)
 
 
+@pytest.mark.parametrize("stores_uploads", [False, True])
+def test_only_a_storage_node_leaves_room_for_uploads(tmp_path, monkeypatch, stores_uploads):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=2**40, free=2**32))
+    reservations = DiskReservations(tmp_path, stores_uploads=stores_uploads)
+    refusal = reservations.reserve_bytes("door", SpaceRequest(writer="merge", byte_count=2**30), 0)
+    assert bool(refusal) == stores_uploads
+
+
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("full_index", [0, 1], ids=["builder", "scoring-node"])
 def test_versions_are_published_while_a_compaction_waits_for_space(tmp_path, full_index):

@@ -8,6 +8,7 @@ from pathlib import Path
 # Left for acknowledgements, the metadata store and the deltas that publish them.
 _RESERVE_FRACTION = 0.2  # of a small disk
 _MAX_RESERVE_BYTES = 6 * 2**30  # a full merge backlog and its delta
+_MAX_DELTA_RESERVE_BYTES = 2 * 2**30  # on a scoring-only node
 
 
 class InsufficientSpaceError(OSError):
@@ -29,12 +30,14 @@ def measure_spare_bytes(directory: Path) -> int:
     return usage.free - _compute_reserve_bytes(usage.total)
 
 
-def check_spare_space(directory: Path, byte_count: int) -> None:
+def check_spare_space(directory: Path, byte_count: int, *, stores_uploads: bool = True) -> None:
     """Raise InsufficientSpaceError unless writing `byte_count` bytes leaves the reserve free."""
     usage = shutil.disk_usage(directory)
     reserve_bytes = _compute_reserve_bytes(usage.total)
+    if not stores_uploads:
+        reserve_bytes = min(reserve_bytes, _MAX_DELTA_RESERVE_BYTES)
     if byte_count + reserve_bytes > usage.free:
         raise InsufficientSpaceError(
             f"the disk has {usage.free / 1e6:,.0f} MB free; compaction needs "
-            f"{byte_count / 1e6:,.0f} MB, and leaves {reserve_bytes / 1e6:,.0f} MB for uploads"
+            f"{byte_count / 1e6:,.0f} MB, and leaves {reserve_bytes / 1e6:,.0f} MB for new rows"
         )

@@ -34,8 +34,8 @@ class SpaceRequest(msgspec.Struct, frozen=True, kw_only=True):
 class DiskReservations:
     """This node's space that bases are about to take. Uploads are not limited by it."""
 
-    def __init__(self, data_directory: Path) -> None:
-        self._directory = data_directory
+    def __init__(self, data_directory: Path, *, stores_uploads: bool = True) -> None:
+        self._directory, self._stores_uploads = data_directory, stores_uploads
         self._reservations: dict[tuple[str, Writer], tuple[int, float]] = {}  # bytes, expiry time
 
     def count_reserved_bytes(self, now: float) -> int:
@@ -47,7 +47,11 @@ class DiskReservations:
         if request.byte_count:
             reserved_bytes = self.count_reserved_bytes(now)
             try:
-                check_spare_space(self._directory, reserved_bytes + request.byte_count)
+                check_spare_space(
+                    self._directory,
+                    reserved_bytes + request.byte_count,
+                    stores_uploads=self._stores_uploads,
+                )
             except InsufficientSpaceError as error:
                 return str(error)
             self._reservations[key] = request.byte_count, now + _EXPIRY_SECONDS
@@ -57,7 +61,9 @@ class DiskReservations:
 class CompactionSpace:
     def __init__(self, peers: Peers, placement: Placement, data_directory: Path) -> None:
         self._peers, self._placement = peers, placement
-        self.reservations = DiskReservations(data_directory)
+        self.reservations = DiskReservations(
+            data_directory, stores_uploads=not peers.member.is_scoring_only
+        )
         self._holders: dict[tuple[str, Writer], set[Member]] = {}
 
     async def _request_space(self, member: Member, name: str, request: SpaceRequest) -> str:

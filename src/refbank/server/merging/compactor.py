@@ -152,7 +152,7 @@ class Compactor:
         digests = {
             member: [compaction.shards[i].base for i in shards if i in compaction.shards]
             for member, shards in self._placement.get_replicas(archive.name).items()
-        } | dict.fromkeys(group, compaction.list_blobs())
+        } | dict.fromkeys([own, *group], compaction.list_blobs())
         requests = {
             member: CompactionRequest(compaction=compaction, digests=blobs, source_id=own.node_id)
             for member, blobs in digests.items()

@@ -85,7 +85,7 @@ def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(
     usage = SimpleNamespace(total=10**9, free=2 * 10**8 + 1000)
     monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     digests = set(publisher.store.blobs.list_digests())
-    with pytest.raises(InsufficientSpaceError, match="leaves 200 MB for uploads"):
+    with pytest.raises(InsufficientSpaceError, match="leaves 200 MB for new rows"):
         publisher.prepare_compaction()
     assert set(publisher.store.blobs.list_digests()) == digests
     usage.free += 10**7

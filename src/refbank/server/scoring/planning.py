@@ -16,9 +16,9 @@ Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
 _GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
-# Of a node's cores for searches, or of its GIL. A node holds 100 ms up to about 0.5, and the
-# failure of a part type's other replica doubles its load.
-_MAX_UTILIZATION = 0.25
+# Of a node's cores for searches, or of its GIL. A machine holds 100 ms up to about half of its
+# cores. TLS and networking double the searches' share, as does the failure of the other replica.
+_MAX_UTILIZATION = 0.125
 _MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, which is a part of its memory.
 _MAX_OVERCOMMIT = 1.6

@@ -13,7 +13,6 @@ from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.search import ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
-from refbank.server.scoring.pinning import Pinning
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
 
 PARTS = np.random.default_rng(0).random((8, 800, 16), np.float32)
@@ -175,10 +174,10 @@ def test_invalid_part_is_refused_without_those_that_were_merged_with_it(node, mo
         np.testing.assert_array_equal(outcomes[job], search_indexes(node.indexes, job.patches))
 
 
-def test_paused_worker_passes_its_wake_up_on(node):
+def test_no_wake_up_is_lost_when_a_core_is_left_free(node):
     node.start(2)
     for index, part in enumerate(5 * list(PARTS)):
-        node.workers.is_first_paused = index % 4 > 1
+        node.workers.leaves_core_free = index % 4 > 1
         jobs = {node.submit_job(f"s{number}", part) for number in range(3)}
         assert {node.check_next_outcome() for _ in jobs} == jobs
 
@@ -195,12 +194,3 @@ def test_delayed_searches_are_not_in_the_utilization_that_clients_see(node):
     node.submit_job("s", PARTS[0], "background")
     node.check_next_outcome()
     assert node.workers.get_utilization(is_ordinary=True) == 0 < node.workers.get_utilization()
-
-
-def test_workers_are_pinned_only_to_cores_that_nothing_else_needs():
-    pinning, cores = Pinning(), {3, 7}
-    assert pinning.select_cores(cores, 2, 10.0, 1.0, now=0.0) == [{3}, {7}]
-    assert pinning.select_cores(cores, 1, 10.0, 1.0, now=0.0) == [cores], "under a CPU quota"
-    assert pinning.select_cores(cores, 2, 11.0, 1.5, now=1.0) == [cores, cores]
-    assert pinning.select_cores(cores, 2, 20.0, 1.5, now=60.0) == [cores, cores]
-    assert pinning.select_cores(cores, 2, 30.0, 1.5, now=3600.0) == [{3}, {7}]

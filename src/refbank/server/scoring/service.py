@@ -24,7 +24,6 @@ from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.scoring.host import ShardHost
-from refbank.server.scoring.pinning import Pinning, update_affinities
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
 from refbank.server.scoring.statistics import ScoringStatistics
@@ -34,7 +33,8 @@ from refbank.vectors import Distances, VectorIds, Vectors
 _GATEWAY_TIMEOUT_SECONDS = 120.0
 _OLD_VERSION_WAIT_SECONDS = 10.0
 _WORKERS_PER_READER = 2
-_MAX_SHARED_LOAD = 1.3
+# All workers wait for the GIL of a preempted dispatcher. Beyond this, one worker fewer is faster.
+_MAX_WAITING_CORE_COUNT = 1.3
 
 
 class NotLoadedError(UnavailableError):
@@ -95,7 +95,7 @@ class ScoringService:
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.workers = placement, workers
         self.dispatcher = Dispatcher(math.ceil(workers.thread_count / _WORKERS_PER_READER))
-        self.statistics, self._pinning = ScoringStatistics(), Pinning()
+        self.statistics = ScoringStatistics()
         self._health = NodeHealth(transport)
         self._fan_outs: dict[str, FanOut] = {}
 
@@ -112,12 +112,9 @@ class ScoringService:
         """Call it periodically."""
         self.workers.cancel_abandoned_searches()  # Workers that wait for a disk notice no deadline.
         self.dispatcher.call_soon(self.dispatcher.supervise_channels)
-        dispatcher = self.dispatcher
-        # Every worker waits for a dispatcher that shares its core. From here on, that loses more.
-        is_busy = dispatcher.core_share * self.workers.thread_count > _MAX_SHARED_LOAD
-        self.workers.is_first_paused = is_busy and self.workers.thread_count > 2
-        update_affinities(
-            self._pinning, self.workers.threads, dispatcher.thread, dispatcher.readers.threads
+        count = self.workers.thread_count
+        self.workers.leaves_core_free = (
+            count > 2 and self.dispatcher.core_share * count > _MAX_WAITING_CORE_COUNT
         )
 
     async def find_route(self, name: str) -> Route:

@@ -6,7 +6,6 @@ its stack. Any other worker can join the search for a slice.
 
 from __future__ import annotations
 
-import bisect
 import functools
 import logging
 import queue
@@ -27,7 +26,6 @@ from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJo
 # Each slice ends with about 0.1 ms of Python and an exchange of the GIL. A live part may have to
 # wait for a slice of a joining worker, or of a delayed search.
 _OWN_SLICE_SECONDS, _JOINED_SLICE_SECONDS, _DELAYED_SLICE_SECONDS = 0.025, 0.008, 0.003
-_PAUSE_SECONDS = 0.1
 _MAX_DEPTH = 16  # of searches on one worker's stack
 
 logger = logging.getLogger(__name__)
@@ -66,20 +64,18 @@ class ScoringWorkers:
     """Every method is thread-safe."""
 
     def __init__(self, thread_count: int) -> None:
-        self.thread_count, self.is_first_paused = thread_count, False
+        self.thread_count, self.leaves_core_free = thread_count, False
         self._lock, self._queue = threading.Lock(), FairQueue[Job](thread_count)
         self._searches: dict[Batch[Job], _Search] = {}
         self._is_stopped, self._state = False, _WorkerState()
-        # Idle workers are woken one after another, the highest index first.
-        self._idle_count, self._sleeping_indices = 0, list[int]()
-        self._wakeups = [queue.SimpleQueue[None]() for _ in range(thread_count)]
-        self.threads = [
-            threading.Thread(target=self._run_worker, args=[i], name=f"scoring-{i}", daemon=True)
-            for i in range(thread_count)
+        self._idle_count, self._is_waking, self._wakeups = 0, False, queue.SimpleQueue[None]()
+        self._threads = [
+            threading.Thread(target=self._run_worker, name=f"scoring-{index}", daemon=True)
+            for index in range(thread_count)
         ]
 
     def start(self) -> None:
-        for thread in self.threads:
+        for thread in self._threads:
             thread.start()
 
     def stop(self) -> None:
@@ -87,8 +83,9 @@ class ScoringWorkers:
             self._is_stopped = True
             for search in self._searches.values():
                 search.cancellation.cancel()
-        for wakeup, thread in zip(self._wakeups, self.threads, strict=True):
-            wakeup.put(None)
+        for _ in self._threads:
+            self._wakeups.put(None)
+        for thread in self._threads:
             thread.join(1.0)
 
     def get_utilization(self, *, is_ordinary: bool = False) -> float:
@@ -130,39 +127,34 @@ class ScoringWorkers:
 
     def _wake_worker(self) -> None:
         """Call it under the lock. Each worker that finds work wakes the next one."""
-        count = self._idle_count
-        if 0 < count == len(self._sleeping_indices) and self._queue.has_work(count):
-            self._wakeups[self._sleeping_indices.pop()].put(None)
+        count = self._idle_count - self.leaves_core_free
+        if count > 0 and not self._is_waking and self._queue.has_work(count):
+            self._is_waking = True
+            self._wakeups.put(None)
 
-    def _run_worker(self, index: int) -> None:
+    def _run_worker(self) -> None:
         self._state.busy_since = time.monotonic()
         while not self._is_stopped:
-            if index == 0 and self.is_first_paused:
-                with self._lock:
-                    self._wake_worker()
-                time.sleep(_PAUSE_SECONDS)
-                self._state.busy_since = time.monotonic()
-                continue
             try:
-                self._run_next_step(index)
+                self._run_next_step()
             except Exception:
                 logger.exception("a scoring worker failed")
 
-    def _run_next_step(self, index: int) -> None:
+    def _run_next_step(self) -> None:
         with self._lock:
-            if (work := self._queue.claim_work(self._idle_count)) is None:
+            idle_count = self._idle_count - self.leaves_core_free
+            if (work := self._queue.claim_work(idle_count) if idle_count >= 0 else None) is None:
                 self._idle_count += 1
-                bisect.insort(self._sleeping_indices, index)
             else:
                 self._wake_worker()
                 if not work[1]:
                     search = self._searches[work[0]]
                     run_slice = search.run_slice
         if work is None:
-            self._wakeups[index].get()
+            self._wakeups.get()
             self._state.busy_since = time.monotonic()
             with self._lock:
-                self._idle_count -= 1
+                self._idle_count, self._is_waking = self._idle_count - 1, False
             return
         if work[1]:
             self._run_batch(work[0])

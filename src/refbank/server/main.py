@@ -53,9 +53,6 @@ def _configure_process() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     reuse_request_buffers()
     gc.set_threshold(2000, 10, 100)  # A full collection takes 50 ms with 1,000 connections.
-    # A worker then waits at most this long for the event loop. With much less, workers would
-    # interrupt each other while they hold a lock (journal/node-workers.md).
-    sys.setswitchinterval(0.003)
 
 
 @contextlib.asynccontextmanager

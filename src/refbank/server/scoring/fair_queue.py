@@ -22,7 +22,7 @@ from refbank.protocol.scores import ProbeReply
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
 # A node that refuses this share of the ordinary jobs is *shedding*. No queue can absorb its excess,
 # so its probes invite only enough jobs to keep it busy, and none is received in vain.
-_SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.12
+_SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.09
 _DECISIONS_PER_WORKER = 100  # over which that share is averaged
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.

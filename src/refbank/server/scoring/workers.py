@@ -227,7 +227,7 @@ class ScoringWorkers:
             outcomes = [CallAbandonedError()] * len(search.jobs)
         except InvalidInputError as error:
             search.is_split = len(search.jobs) > 1  # Only one of them may be invalid.
-            outcomes = [error.with_traceback(None)]
+            outcomes = [error.with_traceback(None)] * len(search.jobs)
         except Exception as error:
             log_failure("a search", error)
             is_typed = isinstance(error, RefbankError)

@@ -3,6 +3,7 @@
 **Problem.** At 0.3.0 one event loop received and dispatched every part. The p99 reached 100 ms while the
 cores were 35% busy. Turns, pausing, forecasts and reserved threads existed to protect that loop.
 [fair-scheduling.md](fair-scheduling.md) and [scoring-queue.md](scoring-queue.md) describe what this replaces.
+[A dispatcher](node-dispatcher.md) has since taken over the sockets, and addresses the two open points at the end.
 
 ## Roofline
 

@@ -1,8 +1,7 @@
 """The one thread that runs the Python code of all scoring connections.
 
 It releases the GIL only to poll, once for several requests. Threads that took turns with that code
-spent more time exchanging the GIL than holding it.
- See journal/node-dispatcher.md.
+spent more time exchanging the GIL than holding it. See journal/node-dispatcher.md.
 """
 
 from __future__ import annotations

@@ -141,7 +141,8 @@ async def test_a_brief_failure_of_the_plant_node_sends_nothing_over_the_link(blo
 
 
 @pytest.mark.parametrize(
-    "fault", [None, "station", "nearby", "other training", "other encoding", "corrupt local row"]
+    "fault",
+    [None, "station", "nearby", "other training", "other encoding", "corrupt local row", "crash"],
 )
 async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, fault):
     async def report_old_bases(self):
@@ -170,6 +171,8 @@ async def test_a_base_is_made_from_local_rows(blobs, tmp_path, monkeypatch, faul
         content[5000] ^= 1
         blobs.get_path(delta).write_bytes(content)
     center = MockNode(bytes(center_blobs.read(digest)))
+    if fault == "crash":  # in the middle of the computed codes
+        blobs.get_path(digest).with_suffix(".download").write_bytes(center.content[:300_001])
     async with open_source(blobs, **{"plant" if fault == "nearby" else "center": center}) as source:
         if fault in (None, "other training"):  # A plant's node has threads for a rebuild.
             source._reconstructor._thread_count = 1

@@ -108,9 +108,7 @@ async def test_a_compaction_sends_no_row_again(bank, tmp_path, site, skips_versi
         if not skips_versions:
             sent_bytes += await bank.follow_head(tmp_path, site)
     sent_bytes += await bank.follow_head(tmp_path, site)
-    # A plant's node computes the new codes, and a station without one downloads them.
-    code_bytes = 0 if site else bank.measure_bytes() - 4 * DIMENSION * bank.head.row_count
-    assert added_bytes < sent_bytes < 1.3 * added_bytes + code_bytes
+    assert added_bytes < sent_bytes < 1.3 * added_bytes
 
 
 async def test_a_combined_delta_sends_no_row_again(bank, tmp_path):

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from refbank.forks import reset_after_forks
@@ -20,7 +20,8 @@ def create_low_priority_executor(name: str) -> ThreadPool:
 
 
 _LOADER_NAME = "loader"
-_PAUSE_SECONDS, _MAX_PAUSE_COUNT = 0.01, 5  # On a saturated line, a block then takes 50 ms more.
+_PAUSE_SECONDS, _MAX_PAUSE_COUNT = 0.004, 5  # On a saturated line, a block then takes 20 ms more.
+_BLOCK_ITEM_COUNT = 256
 _live_search_count = 0
 _executor = create_low_priority_executor(_LOADER_NAME)
 
@@ -41,6 +42,15 @@ def yield_to_live_searches() -> None:
         if not _live_search_count:
             return
         time.sleep(_PAUSE_SECONDS)
+
+
+def iterate_between_live_searches(items: Iterable[T]) -> Iterator[T]:
+    """For a long Python loop, which otherwise holds the GIL for 5 ms at each step of a search."""
+    for index, item in enumerate(items, 1):
+        if index % _BLOCK_ITEM_COUNT == 0:
+            time.sleep(0)  # A part that has not reached its search yet needs the GIL too.
+            yield_to_live_searches()
+        yield item
 
 
 reset_after_forks(lambda: set_live_search_count(0))

@@ -11,6 +11,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.protocol.ledger import Receipt
+from refbank.replication.threads import iterate_between_live_searches
 from refbank.station.database import Database
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -20,7 +21,8 @@ Fingerprints = NDArray[np.uint64]
 
 
 def compute_fingerprints(vectors: Vectors) -> Fingerprints:
-    return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in vectors), "<u8")
+    rows = iterate_between_live_searches(vectors)
+    return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in rows), "<u8")
 
 
 class OutboxEntry(msgspec.Struct, kw_only=True):

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.protocol.origins import ApprovalRows, Origins
+from refbank.replication.threads import iterate_between_live_searches
 from refbank.station.contributions.outbox import Outbox, OutboxEntry, compute_fingerprints
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.vectors import Vectors, compute_vectors_digest
@@ -24,7 +25,7 @@ def create_origins(
             patch_indices.update(zip(keys, (start + indices).tolist(), strict=True))
     rows: dict[int, dict[int, int | None]] = {}
     row_keys = zip(batch_ids.tolist(), compute_fingerprints(vectors).tolist(), strict=True)
-    for row_index, key in enumerate(row_keys):
+    for row_index, key in enumerate(iterate_between_live_searches(row_keys)):
         rows.setdefault(key[0], {})[row_index] = patch_indices.get(key)
     approvals = tuple(
         ApprovalRows(

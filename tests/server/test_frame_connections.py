@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import threading
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -196,3 +197,16 @@ def test_bulk_frame_is_read_only_in_its_turn_on_a_worker(open_link):
     link.socket.shutdown(socket.SHUT_WR)
     link.is_closed.wait()
     workers.stop()
+
+
+def test_stalled_bulk_frame_is_not_polled_and_is_closed(open_link, monkeypatch):
+    monkeypatch.setattr(pacing, "MAX_LAG_SECONDS", 0.0)
+    link = open_link()
+    workers, link.connection.max_live_bytes = link.connection.workers, 0
+    monkeypatch.setattr(workers, "delay_read", delay_read := Mock(wraps=workers.delay_read))
+    workers.start()
+    link.socket.sendall(encode_frame(b"bulk", bytes(MIB))[:1000])
+    while not link.is_closed.wait(0.01) and delay_read.call_count < 100:
+        link.dispatcher.call_soon(link.connection.close_if_stalled)
+    workers.stop()
+    assert delay_read.call_count < 100

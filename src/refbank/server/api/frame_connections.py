@@ -145,12 +145,15 @@ class FrameConnection:
             count: int | None = None
             with contextlib.suppress(OSError):
                 count = stream.read_into(buffer)
-            self.dispatcher.call_soon(finish, count)
+            self.dispatcher.call_soon(finish_in_turn, count)
+
+        def finish_in_turn(count: int | None) -> None:
+            self._has_missed_event |= bool(count)  # A short read can leave the stream's end unread.
+            finish(count)
 
         is_live = self._parser.body_bytes <= self.max_live_bytes
         key: AccountKey = (self._credential_id, "live" if is_live else "background")
         if self.workers.delay_read(key, read_in_turn):
-            self._has_missed_event = True  # A short read can leave the stream's end unread.
             return True
         if (read := stream.prepare_read(buffer)) is None:
             return False

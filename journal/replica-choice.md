@@ -86,3 +86,12 @@ On the idle machine, with 1M rows, alternating c0b1f03 (which already pools conn
 - `benchmarks/interfaces.py` now gives 1.2 ms for one patch and 0.9 s for a command, against 0.6 ms
   and 0.3 s before. Library imports dominate the command, so the host may be the cause. The two
   commits were not timed alternately.
+
+## A machine that is slow outside of its workers
+
+In [the fleet's runs](fleet-smaller-replicas.md), the banks with a p99 above 150 ms were on machines that lost 1 to 2 cores to their host. Such a
+node reports an ordinary utilization, so it kept its share of the parts. A client now remembers each node's recent peak of latency over
+its usual latency, and divides the node's weight by the fourth power of that. The peak decays within about 15 s, so a node that gets no parts is tried again.
+
+Half of 24 load machines ran each client at the same time, at 1,440 parts/s for 60 s. Their p99 was 69 to 86 ms without this, and 59 to 72 ms
+with it, except for 106 ms on one load machine that itself lost 0.8 cores. No other exponent or half-life was tried.

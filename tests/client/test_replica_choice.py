@@ -25,6 +25,14 @@ def test_slow_search_goes_to_the_shorter_of_two_queues(simulate_cluster):
     assert set(next(cluster.score_parts(20))) == {"b"}
 
 
+def test_slow_replica_gets_few_parts_until_it_recovers(simulate_cluster):
+    cluster = simulate_cluster("ab").warm_up()
+    usual_seconds, cluster.nodes["a"].search_seconds = cluster.nodes["a"].search_seconds, 0.03
+    assert next(cluster.score_parts(300)).count("a") < 75
+    cluster.nodes["a"].search_seconds = usual_seconds
+    assert next(cluster.score_parts(600))[-200:].count("a") > 60
+
+
 def test_sole_replica_is_not_probed(simulate_cluster):
     cluster = simulate_cluster("a", search_seconds=0.05).warm_up()
     cluster.score_parts(5)

@@ -31,6 +31,8 @@ SILENCE_TIMEOUT_SECONDS = 0.7  # of a probe; it may need a handshake over a WAN
 OUTAGE_TIMEOUT_SECONDS = 2.0  # without an answer from any node
 _MAX_RETRY_SECONDS = 10.0  # between the probes of a node that keeps failing
 _UTILIZATION_LIFETIME_SECONDS = 5.0
+_SLOWDOWN_HALF_LIFE_SECONDS = 5.0  # of its logarithm
+_MAX_SLOWDOWN = 3.0
 # A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
 _UNCONNECTED_WEIGHT = 0.05  # of all such nodes together
 
@@ -52,6 +54,8 @@ class NodeState:
     answered_at: float = -math.inf  # also with a refusal
     utilization: float = 0.0
     measured_at: float = -math.inf
+    slowdown: float = 1.0  # the recent peak of an answer's latency over the usual one
+    slowed_at: float = -math.inf
     is_connected: dict[Channel, bool] = field(default_factory=dict)  # False during the handshake
 
     def get_status(self, now: float) -> Status:
@@ -76,10 +80,17 @@ class NodeState:
         else:
             self.failure, self.failing_since, self.retry_at = Status.HEALTHY, math.inf, math.inf
 
+    def get_slowdown(self, now: float) -> float:
+        return math.pow(
+            self.slowdown, 0.5 ** ((now - self.slowed_at) / _SLOWDOWN_HALF_LIFE_SECONDS)
+        )
+
     def compute_weight(self, channel: Channel, unconnected_count: int, now: float) -> float:
         """Return the node's relative chance to be chosen among those of its status."""
         is_recent = now - self.measured_at < _UTILIZATION_LIFETIME_SECONDS
         weight = max(1.0 - (self.utilization if is_recent else 0.3), 0.1) ** 3
+        # Utilization omits a congested link, and time that a virtual machine loses to its host.
+        weight /= self.get_slowdown(now) ** 4
         if self.is_connected.get(channel):
             return weight
         return weight * _UNCONNECTED_WEIGHT / unconnected_count
@@ -127,6 +138,12 @@ class NodeHealth:
     def record_lost_race(self, url: str) -> None:
         node = self._nodes[url]
         node.record_failure(max(node.failure, Status.SUSPECT), time.monotonic())
+        self.record_slowdown(url, _MAX_SLOWDOWN)
+
+    def record_slowdown(self, url: str, slowdown: float) -> None:
+        node, now = self._nodes[url], time.monotonic()
+        if slowdown > node.get_slowdown(now):
+            node.slowdown, node.slowed_at = min(slowdown, _MAX_SLOWDOWN), now
 
     def record_utilization(self, url: str, utilization: float) -> None:
         node = self._nodes[url]

@@ -19,6 +19,7 @@ Shards = tuple[int, ...]
 
 _MIN_HEDGE_SECONDS: dict[Priority, float] = {"live": 0.07, "background": OUTAGE_TIMEOUT_SECONDS}
 _MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a probe
+_MIN_USUAL_SECONDS = 0.01  # Below it, no replica counts as slow.
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
 _OVERLOAD_SECONDS = 5.0  # after a refusal, patches go only to a node whose probe shows room
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
@@ -40,9 +41,12 @@ class LatencyEstimate:
     """Moving averages of the answers of one priority. No I/O."""
 
     part_seconds: float = 0.04
+    usual_seconds: float = 0.0  # a geometric mean, for each part
     probe_gain_seconds: float = 0.0  # probes are sent while it is positive
 
     def record_answer(self, latency_seconds: float, node_seconds: float, part_count: float) -> None:
+        seconds = max(latency_seconds / part_count, _MIN_USUAL_SECONDS)
+        self.usual_seconds = (self.usual_seconds or seconds) ** 0.95 * seconds**0.05
         # It rises faster than it falls, so that hedging stops when every replica is slow.
         difference = latency_seconds / part_count - self.part_seconds
         self.part_seconds += (0.3 if difference > 0 else 0.05) * difference
@@ -225,7 +229,10 @@ class Replicas:
             finally:
                 running_urls.discard(url)
             health.record_utilization(url, reply.utilization)
-            estimate.record_answer(time.monotonic() - started_at, reply.seconds, part_count)
+            seconds = time.monotonic() - started_at
+            estimate.record_answer(seconds, reply.seconds, part_count)
+            if options.priority == "live":
+                health.record_slowdown(url, seconds / part_count / estimate.usual_seconds)
             return result
 
         return await race_nodes(

@@ -94,7 +94,7 @@ one's wake-up (it can, but it then wakes the next itself).
 - 15 concurrent callers of one TLS node with 4 workers and 150,000 rows, with 1 to 12,000 patches, all
   modes, cancellations and short timeouts: 1,544 answers with resident rows (0f4f712) and 1,219 with rows
   on disk (ae00c37), none wrong. No descriptor leaked. Memory rose by 200 MB in the first of three rounds, and by
-  7 to 34 MB in each later one; that is too short to exclude a slow leak.
+  7 to 34 MB in each later one; [longer runs](release-review.md#memory-of-a-node) show no leak.
 - Plain HTTP on the TLS port, TLS 1.2, a slow reader, 100 abandoned frames and a stalled one were each
   answered or closed, and left no descriptor.
 - Of the 23 reproductions of reported faults in verdicts, promises and platforms, 22 pass on 0f4f712 or

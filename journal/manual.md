@@ -18,6 +18,6 @@ drift from the page. With torch, it needs 5 GB and a download, so `make test` ru
 
 - Raw pixels looked like a fair stand-in. Screening held the second station's upload, although both had the same
   distribution: the bore's edge is 4 to 5% of the patches, at 5 to 8 times the distances of the flat surface. Sorting the
-  pixels or projecting them changed nothing. The ResNet's features pass.
+  pixels or projecting them changed nothing. The ResNet's features pass. [Two other rules](screening-rule.md#features-with-a-heavy-tail) let faults pass.
 - Torch's default of one thread for each core looked harmless. With 22 threads on an overloaded machine, 20 images had not
   finished after 4 minutes. With 2 threads, the whole tutorial took under 2 minutes.

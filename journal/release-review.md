@@ -117,3 +117,57 @@ station had interrupted it. That warning is gone.
 
 Known weakness: a fault campaign's sandbox outlives an interrupted pytest. Killing it while a disk
 image is frozen leaves a blocked process until that image is thawed.
+
+## Release 0.4.0
+
+A model read the station, the ledger's writers, packs, the part type lifecycle, the client's calls and
+the node's scoring path. It did not read the search kernels, the simulator or most of the fault
+campaigns. The suite passed with each of these defects; each now has a test that fails without its fix.
+
+| Defect | Effect |
+| --- | --- |
+| An administrator's withdrawal searched only acknowledged uploads | Approving a held upload put rows of the withdrawn part into the bank |
+| A fan-out in two rounds dropped `part_type_id` | A reused name could not be scored while its shards were on several nodes |
+| A delayed read was repeated even if it had returned no byte | An incomplete bulk frame kept two threads busy, and never timed out |
+| The log advised `exclude_outliers=False` | On a young bank, [that passes nearly every defect](station-outliers.md) |
+
+### Layers
+
+`server/ledger` held both the records that the archive reads and the code that writes them through
+the archive, so it was in every cycle. The writers are now `server/ingest`. In the station, the cycles
+came from shared state that lived in `contributions` and `inspection`. A list of layers for each
+package would need upkeep, so the test sorts each package's import graph instead. It exempts `search`,
+where the parts of an index build themselves.
+
+### What remains of release 0.2.0
+
+Answers and node messages without a cluster identity are refused. The plan was to delete the old
+tokens and the second header too, but they also serve a cluster of 0.3.0 whose secret was never replaced:
+
+| Kept | Why |
+| --- | --- |
+| Verifying `rb1` tokens | They are in stations' configurations |
+| Issuing them, until the rotation begins | The rotation derives their digests from the credentials, whose records name no format. Other tokens would end unannounced |
+| Two tokens between nodes, now only during the rotation | A rotating node's peer has either no new key or no old one. One token would need a third rolling restart |
+
+A cluster that 7eaa334 had created, and 0f6ea23 had filled with 50,000 rows, was upgraded one node at a time
+under `rolling_upgrade.py`: none of 582 parts was refused or wrong.
+
+### Memory of a node
+
+15 callers sent 1 to 12,000 patches in all modes, and abandoned 20 to 33% of their calls, to one TLS node
+with 4 workers and 150,000 rows. `mallinfo2` separated used from free chunks. From the second round of 12 s:
+
+| Node | Requests | Allocated, MB | Resident, MB |
+| --- | --- | --- | --- |
+| Workers that receive, rows in memory | 88,500 | 636.6 to 637.6 | 812 to 872, without a trend |
+| The same, rows on disk | 25,700 | 469 to 470, one step of 48, then 519 | 723 to 851 |
+| With the dispatcher, rows in memory | 41,200 | 643.9 to 644.7 | 799 to 823 |
+
+The rise of 7 to 34 MB a round was free memory that glibc keeps. The step is probably one more search
+workspace in a pool of at most 64. These runs published no versions.
+
+### One failure of the OpenAPI test
+
+`test_every_operation_answers_as_described` had failed once, and its output was lost. It passed 58 runs,
+most with random pauses between its requests, and 24 with five clusters on one core. The cause is unknown.

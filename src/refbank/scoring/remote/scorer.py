@@ -104,7 +104,7 @@ class RemoteScorer:
         elif self._route_url is not None and connection.health.is_down(self._route_url):
             self._route_url = None
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
-        self._route = msgspec.json.decode(body, type=Route)
+        is_first, self._route = self._route is None, msgspec.json.decode(body, type=Route)
         self._route_cluster_id = connection.cluster.cluster_id
         if self._route.has_quorum:
             self.confirmation = (self._route.version, read_uptime_seconds())
@@ -112,8 +112,8 @@ class RemoteScorer:
         has_sole_replica = len(self._route.replicas) <= 1
         self._has_other_nodes |= len(connection.endpoints) > 1 or not has_sole_replica
         seconds = ROUTE_LIFETIME_SECONDS / (5 if has_sole_replica and self._has_other_nodes else 1)
-        # Stations that start together must not refresh together.
-        self._route_lifetime_seconds = seconds * random.uniform(0.7, 1.0)
+        # Stations that start together must not refresh together. The first time needs a handshake.
+        self._route_lifetime_seconds = seconds * random.uniform(0.1 if is_first else 0.7, 1.0)
 
     def _has_route(self) -> bool:
         """Return False also for the route of a cluster that a restore has replaced."""

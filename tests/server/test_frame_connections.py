@@ -43,7 +43,7 @@ class Link:
             self.socket = socket.create_connection(listener.getsockname(), timeout=120)
             accepted = listener.accept()[0]
         accepted.setblocking(False)
-        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**15)
+        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**17)
         for end in self.socket, accepted:
             end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream, reservation = create_stream(accepted), Reservation(self.budget, "s")

@@ -105,7 +105,8 @@ overcommit factor of all nodes. A load in progress counted for nothing. Now:
 - A missing replica goes to the first node in hash order with room in its budget, and otherwise to the emptiest. That replaces the
   cluster-wide factor.
 - An idle bank moves only to a node that stays clearly emptier, with at most 4 loads pending.
-- The threshold is 0.25, half of what a node holds. A surplus replica no longer waits for those that are added for load.
+- The threshold was 0.25 for the table below; [on real machines](fleet-smaller-replicas.md#run-g-two-replicas-on-slow-machines) it became 0.125.
+- A surplus replica no longer waits for those that are added for load.
 
 `experiments/placement_convergence.py` gives these means of five sets of names, as loads (replicas gained), before and after.
 Its nodes plan on states that are up to 2 s old.

@@ -93,7 +93,7 @@ def search_part(part):
     search_indexes(worker.indexes, part, thread_count=THREAD_COUNT)
 
 
-def run_line(function, first_index, part_count, started_at, stop_path=None):
+def run_line(function, first_index, part_count, started_at, stop_path=None, get_part=None):
     """Return for each part its latency from its due time, its version, the Unix time, its CPU
     seconds, and the share of a core that the process used while it waited for the part."""
     threadpool_limits(1, "blas")  # The CPU time of the generator's threads would be counted.
@@ -101,7 +101,7 @@ def run_line(function, first_index, part_count, started_at, stop_path=None):
     for index in range(part_count) if part_count else itertools.count():
         if stop_path is not None and stop_path.exists():
             break
-        part = worker.workload.sample_part(first_index + index)
+        part = (get_part or worker.workload.sample_part)(first_index + index)
         due_at, idle_cpu_at = started_at + index * worker.interval_seconds, time.process_time()
         time.sleep(idle_seconds := max(due_at - time.monotonic(), 1e-6))
         cpu_at = time.process_time()
@@ -129,8 +129,11 @@ def run_line_beside_syncs(stop_path):
         finally:
             stop_path.touch()
 
+    # Beside a sync, the generator would wait for the GIL, and make its parts late.
+    live_parts = itertools.cycle([worker.workload.sample_part(4 * 10**9 + i) for i in range(100)])
     threading.Thread(target=run_syncs).start()
-    return run_line(inspect_part, 4 * 10**9, None, time.monotonic() + 0.5, stop_path), intervals
+    arguments = time.monotonic() + 0.5, stop_path, lambda _: next(live_parts)
+    return run_line(inspect_part, 0, None, *arguments), intervals
 
 
 def summarize_line(records):

@@ -49,3 +49,27 @@ version adopts it, and applying the adopting version's changes to the old bases 
   runs are now reused in any case. This was tested locally, and not run in the plants again.
 - Two ordinary versions reached a relay only after 12 and 24 s at about 1 MB/s or less, and then at the
   full rate. I did not find the cause. The links' delay had been removed and restored some minutes before.
+
+## Computing the codes without the training
+
+Once stations no longer rebuilt, one without a plant's node downloaded about 190 bytes for every row of the
+bank at each compaction: 8 times the changes with two compactions in 6% of growth.
+
+| Option | Over the link, in a full bank | Outcome |
+| --- | --- | --- |
+| Download the codes | 2.6 (calculated) | Still the way from a plant's node, and the fallback |
+| Stay on the old bases until the codes pay | 1.3 only once two thirds of the rows are replaced (calculated) | Not built. The removed rows stay in memory: over 2 B |
+| Rebuild, as 0.3.0 | 1.08 | Peaks at 2.7 B. Mapped files would hide that, but turn a disk error into SIGBUS in the user's program |
+| Download the row order and the cells, and encode local rows | 1.12 at 2M rows, 1.17 at 1M | Chosen |
+
+I had taken the codes for the expensive part of a build. Encoding 830,000 rows takes 0.6 s on one core, a
+block at a time; the rest is training and ordering, whose results take 14 bytes a row on `clustered`. So
+`derive_arrays` repeats only the encoding. Its input is unverified until the base's digest is checked, so it
+validates every value from which the kernel computes an address. The price is a second read of the rows.
+
+AVX2 gave the bytes of AVX-512. A generic x86 target did not, which the leaves' stored scales and errors reveal
+before anything is written; 4 kB of each array are compared too. The codes are then downloaded. ARM was not tried.
+
+What remains is fixed for each compaction, so it counts where those are frequent or the bank is small:
+1.54 with two compactions in 6% of growth (0.3.0: 1.34), and 1.44 on `overlapping` at 1M rows with two in 15%,
+whose separators take 9 MB a shard. A plant's node therefore still rebuilds.

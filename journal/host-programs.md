@@ -22,4 +22,14 @@ process's. Without a limit, training would run on the program's BLAS threads, at
 beside live parts. That alternative was reasoned about, not measured. What remains: a program that
 saves and restores the count itself during those moments saves 1.
 
+Those moments were timed at a station whose versions each replace 1.5% of 1M rows: 0.15 s a version on
+`overlapping`, at most 96 ms at once, nearly all for the separators' supports; and 8 ms on `clustered`. That
+did not justify a kernel of our own for the supports.
+
+## One garbage collection before the first verdict
+
+Single verdicts took 70 to 120 ms. `gc.callbacks` showed one full collection in each process, at some moment
+of its first minutes: loading the kernels adds 53,000 objects to 84,000, which makes one due. The replica now
+runs it after that load. `gc.freeze()` would also cover later ones, but would leak the program's own cycles.
+
 Wrong guess: that a denied `sched_getaffinity` could be tolerated. Numba calls it on import.

@@ -19,7 +19,8 @@ part of 800 x 256, on 2 cores of a machine whose load was twice its core count, 
 I had expected the switch to the pool's thread to be the main cost. It is not, and on the loop one slow
 verdict would block every other request. The blocking server saves a third, but has no chunked or
 multipart bodies and is not meant for production. Most of each figure is the busy machine's time to
-wake a process.
+wake a process. On quiet Zen 5 cores the unchanged service added a median of 1.9 ms for `.npy`, 2.2 for raw
+floats and 2.7 with the distances, and 3.6, 4.4 and 4.8 at the p99 (one run of 500 parts each).
 
 `request.read()` copies a body twice into freshly mapped pages. One copy into a reused buffer took the
 service's CPU time for a part of 4.9 MB from 13.4 to 5.3 ms, and for one of 0.8 MB from 2.4 to 2.2 ms.

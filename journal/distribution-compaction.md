@@ -72,4 +72,5 @@ before anything is written; 4 kB of each array are compared too. The codes are t
 
 What remains is fixed for each compaction, so it counts where those are frequent or the bank is small:
 1.54 with two compactions in 6% of growth (0.3.0: 1.34), and 1.44 on `overlapping` at 1M rows with two in 15%,
-whose separators take 9 MB a shard. A plant's node therefore still rebuilds.
+whose separators take 9 MB a shard. A plant's node therefore still rebuilds, and its link carried 1.09 times the
+changes of a full bank of 500,000 rows.

@@ -119,5 +119,12 @@ def test_shards_with_equal_and_with_different_sites_are_exact(
 def test_sample_finds_the_components_that_the_whole_bank_has_room_for(bank, monkeypatch):
     """Otherwise the router cuts them, and each shard needs a cell for every component."""
     monkeypatch.setattr(component_cells, "MAX_SEPARATORS_PER_ROW", 1e-3)
-    assert component_cells.train_components(bank[0], bank[0], 1) is None
-    assert component_cells.train_components(bank[0], bank[0], 1, sampled_share=1e-3 / 4)
+    assert component_cells.train_components(bank[0], bank[0], 1, 1.0, bool) is None
+    assert component_cells.train_components(bank[0], bank[0], 1, 1e-3 / 4, bool)
+
+
+@pytest.mark.parametrize("replaces_balls", [False, True])
+def test_weak_separators_replace_balls_but_not_planes(bank, monkeypatch, replaces_balls):
+    monkeypatch.setattr(component_cells, "_estimate_survival", lambda *_: 0.3)
+    result = component_cells.train_components(bank[0], bank[0], 1, 1.0, lambda: replaces_balls)
+    assert (result is not None) == replaces_balls

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -35,18 +36,24 @@ MAX_SEPARATORS_PER_ROW = 0.3  # Keeps the index within the memory budget.
 MAX_OUTLIER_FRACTION = 0.1
 # If separators leave a larger share of the cells, one cell with planes is faster.
 MAX_SEPARATOR_SURVIVAL = 0.2
+MAX_SURVIVAL_AGAINST_BALLS = 0.5  # Balls around overlapping components prune far less than planes.
 SURVIVAL_PROBE_COUNT = 64
 NEIGHBOR_SAMPLE_ROWS = 8192
 SUPPORT_SAMPLE_ROWS = 256
 
 
 def train_components(
-    vectors: Vectors, queries: Vectors, thread_count: int, sampled_share: float = 1.0
+    vectors: Vectors,
+    queries: Vectors,
+    thread_count: int,
+    sampled_share: float,
+    replaces_balls: Callable[[], bool],
 ) -> tuple[Partition, Indices] | None:
     """Return a partition with separators and the rows' cells, unless it would not pay.
 
     Each component of `queries` with enough rows gets a cell. Cell 0 takes all other rows. If
     `vectors` are the `sampled_share` of a bank, the limits are those for the whole bank.
+    `replaces_balls` returns whether the alternative is several balls.
     """
     if len(vectors) < MIN_SEPARATED_ROWS:
         return None
@@ -83,9 +90,9 @@ def train_components(
         return None
     # The nearest rows of a sample are farther; the exponent fits samples of a quarter.
     survival = _estimate_survival(vectors, labels, separators) * sampled_share**0.25
-    if survival > MAX_SEPARATOR_SURVIVAL:
+    if survival > MAX_SURVIVAL_AGAINST_BALLS:
         return None
-    return partition, labels
+    return (partition, labels) if survival <= MAX_SEPARATOR_SURVIVAL or replaces_balls() else None
 
 
 def _fit_component(rows: Vectors) -> tuple[CellModel, Matrix]:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import functools
+
 import numpy as np
 
 from refbank.search.cpu.format.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
@@ -62,13 +64,16 @@ def train_partition(
     labels = clusters = np.zeros(row_count, np.int64)
     if row_count < MIN_TRAINED_ROWS or dimension <= PANEL_AXES:
         query_count = 0
+    get_cells = functools.cache(lambda: find_cells(vectors, query_count, thread_count))
     with limit_blas_threads():
         if query_count > MIN_PLANE_QUERIES:
             queries = vectors if query_sample is None else query_sample
-            if result := train_components(vectors, queries, thread_count, sampled_share):
+            if result := train_components(
+                vectors, queries, thread_count, sampled_share, lambda: bool(get_cells()[0].any())
+            ):
                 return *result, clusters
         if query_count > CLUSTERING_COST_PER_ROW:
-            labels, clusters = find_cells(vectors, query_count, thread_count)
+            labels, clusters = get_cells()
         is_remainder = labels == REMAINDER_LABEL
         labels, cells = group_rows(labels)
 

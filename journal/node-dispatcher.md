@@ -80,6 +80,13 @@ times beside floods of frames, but cost the flood up to a third of its throughpu
 A flood of HTTP requests or handshakes still runs on the event loop, which took 0.55 of the benchmark's 2 cores at the same
 priority as the workers. Each step of a healthy part then waits for the system's scheduler.
 
+In two runs of release 0.3.0 beside the final ones, the worst ratios were 5.4 and 3.7, and a flood of parts gave 1.5 and 1.9.
+That flood now gives 2.0, 2.2 and 2.3, at a similar p99, since the quiet one fell from 42 to about 32 ms. It opens 64 connections
+at once, and its first 12 parts count as ordinary.
+
+In the final runs of the rate, the first trial failed twice. It includes the stations' first refresh of their routes, for which each
+opens a second connection. That refresh is now spread over 9 s instead of 3; its gain was not measured alone.
+
 ## Wrong guesses
 
 - **Sleeping for the GIL is the cost, so spinning will remove it.** The Python code itself became slower with each further

@@ -250,3 +250,20 @@ distance, 30 to 60 times its share of an unprunable part. That happens in these 
 - The patch is almost equally far from all rows, such as zeros against rows of unit length.
 - The patch is over 1e12 times as far from the rows as they are from each other, or both the patch
   and the rows are below 1e-14.
+
+## Summary near the peak
+
+Release 0.2.0, five nodes on one machine, without TLS, at 70% of the peak rate:
+`python benchmarks/cluster_scoring.py`.
+
+| | Target | `clustered`, 10 Zen 3 cores | `overlapping`, 20 Zen 5 cores |
+| --- | --- | --- | --- |
+| Peak, parts/s | | 891 to 963 | 479 to 507 |
+| Parts per core-second, with merges | 60 on `clustered` | 96 to 102 | 20 |
+| p99 with merges, ms | 100 | 64 to 74 | **155 to 719** |
+| p99 of the worst 10 s with a node killed, ms | 250 | 66 to 94 | 230 to 241 |
+| The same with a node paused | 250 | 105 to 113 | **251 to 876** |
+
+`isotropic`, `diffuse` and tiles served 16, 3.4 and 11 parts per core-second, and **none held a p99
+of 100 ms** at that load. The first implementation, commit 6286a45, served 23 to 29 on `clustered`
+(`benchmarks/cluster.py --skip-greedy`).

@@ -85,6 +85,9 @@ was wrong. [The benchmarks](../docs/benchmarks.md#harder-data) have the rates. C
 | `isotropic` | 42; 66 to 67 | 41; 50 to 54 |
 | `broad` | 139; 46 to 63 | 132; from 151 |
 
+Workers were still pinned at that commit. With seed 33071 on 6 Zen 5 cores, it held 3.4, 10.7 and 9.7
+parts/s for each core on `overlapping`, and the code without pinning 8.2, 10.4 and 12.6, alternately.
+
 ## Limits
 
 - **`overlapping` cannot reach 15 on these Zen 3 cores.** At 76 ms, saturated cores serve 13.

@@ -44,6 +44,8 @@ def replace_content(directory: Path, backup_directory: Path | None = None) -> No
     if backup_directory is not None:
         run_command("cp", "-a", f"{backup_directory}/.", directory)
         shutil.rmtree(backup_directory)
+    if directory.is_mount():  # A later power loss drops only what the product has not synced.
+        run_command("sync", "--file-system", directory)
 
 
 def _back_up_disk(testbed: FaultTestbed, index: int) -> Path:

@@ -182,7 +182,7 @@ async def test_replica_outside_the_endpoints_gets_only_a_scoring_token(
 ):
     token = shared_cluster.admin_token
     async with AsyncClient(shared_cluster.endpoints[:1], token) as client:
-        headers = client._connection.transport._create_headers(shared_cluster.endpoints[1], None)
+        headers = client._connection.transport.create_headers(shared_cluster.endpoints[1], None)
     assert headers["Authorization"] == f"Bearer {derive_scoring_token(token)}" != f"Bearer {token}"
     url = shared_cluster.endpoints[0]
     await send_request(url, headers, "GET", "/v1/part-types/published/replica/head")

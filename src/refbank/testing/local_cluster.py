@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -11,6 +12,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Self, TypeAlias, TypeVar
 from urllib.parse import urlsplit
+
+import psutil
 
 from refbank.client.async_client import AsyncClient
 from refbank.client.sync_client import Client
@@ -33,6 +36,7 @@ from refbank.errors import NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
+from refbank.testing.waiting import wait_until
 
 T = TypeVar("T")
 # One value for all nodes, or a function of the node index.
@@ -210,6 +214,10 @@ class LocalCluster:
 
     def pause_node(self, index: int) -> None:
         self._nodes[index].signal_group(signal.SIGSTOP)
+        # Other threads still score until the main one gets a core. A hung disk can prevent that.
+        with contextlib.suppress(TimeoutError, NotFoundError, psutil.NoSuchProcess):
+            process = psutil.Process(self.get_process_id(index))
+            wait_until(lambda: process.status() == psutil.STATUS_STOPPED, 2.0)
 
     def resume_node(self, index: int) -> None:
         self._nodes[index].signal_group(signal.SIGCONT)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import os
 import sqlite3
 import sys
@@ -27,6 +28,14 @@ _OPEN_FILE_RETRY_DELAYS_SECONDS = (0.01, 0.02, 0.05, 0.1, 0.3, 0.5)
 LOCK_FILE_NAME = "lock"
 
 _lock_descriptors: set[int] = set()
+
+
+def is_media_error(error: BaseException) -> bool:
+    """Return whether a read failed on the file's stored bytes, as on a bad sector.
+
+    Any other error, such as EMFILE or EACCES, says nothing about the file's content.
+    """
+    return isinstance(error, OSError) and error.errno == errno.EIO
 
 
 def sync_file(path: Path) -> None:

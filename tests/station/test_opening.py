@@ -73,6 +73,21 @@ def test_old_disk_reaches_the_highest_head_without_a_quorum(private_cluster, old
             assert station.inspect_part(line.part).version in (None, 2)
 
 
+def test_stored_version_is_not_trusted_while_any_node_answers(
+    private_cluster, old_line, monkeypatch
+):
+    def time_out(*_, **__):
+        raise errors.UnavailableError("the request has reached only the paused nodes")
+
+    line, cluster = old_line, private_cluster
+    wait_until_known(line, cluster, 0, 2)
+    kill_nodes(cluster, [1, 2])
+    monkeypatch.setattr(line.client, "fetch_cluster_identity", time_out)
+    with line.open_station(directory_name="old", trust_stored_version=True) as station:
+        assert station.get_state().floor_version == 2
+        assert station.inspect_part(line.part).version in (None, 2)
+
+
 @pytest.mark.parametrize("may_replicate", [True, False])
 async def test_survey_waits_for_a_slow_node_with_a_higher_head(cluster, line, may_replicate):
     line.create_part_type()

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import dataclasses
 import logging
-import threading
 from pathlib import Path
 
 from refbank.errors import ForeignClusterError
@@ -14,6 +13,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     format_cluster,
 )
+from refbank.station.disk_worker import DiskWorker
 from refbank.station.floor import VersionFloor
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
@@ -33,10 +33,13 @@ class ClusterBinding:
     ) -> None:
         """`fallback` stands in for a missing or corrupt file."""
         self._path, self._bank, self._floor = directory / "cluster", bank, floor
-        self._lock = threading.Lock()
+        self._writer = DiskWorker("store the cluster's identity")
         self.identity = read_state_file(self._path, ClusterIdentity) or fallback
         self.is_refused = False  # the last check found a foreign cluster
         self._replacement: str | None = None  # describes the cluster that has replaced this one
+
+    def close(self) -> None:
+        self._writer.shutdown()
 
     def store_identity(self, identity: ClusterIdentity) -> None:
         logger.info("the station belongs to cluster_id=%s", identity.cluster_id)
@@ -57,15 +60,21 @@ class ClusterBinding:
             f"cluster, or pass adopt_cluster_id={observed.cluster_id!r} to Station"
         )
 
-    def check_identity(self, observed: ClusterIdentity | None) -> None:
+    def _check_lineage(self, observed: ClusterIdentity) -> None:
+        if self.identity and classify_cluster(self.identity, observed) == "foreign":
+            self._refuse_cluster(observed, describe_foreign_cluster(self.identity, observed))
+
+    def _adopt_identity(self, observed: ClusterIdentity) -> None:
+        self._check_lineage(observed)  # Another thread may have adopted a cluster meanwhile.
+        self.store_identity(observed)
+
+    def check_identity(
+        self, observed: ClusterIdentity | None, timeout_seconds: float | None = None
+    ) -> None:
         """Adopt the cluster that has just answered, if any, or raise ForeignClusterError."""
         if observed is not None and observed != self.identity:
-            with self._lock:
-                if self.identity and classify_cluster(self.identity, observed) == "foreign":
-                    self._refuse_cluster(
-                        observed, describe_foreign_cluster(self.identity, observed)
-                    )
-                self.store_identity(observed)
+            self._check_lineage(observed)
+            self._writer.run_operation(lambda: self._adopt_identity(observed), timeout_seconds)
         if (replacement := self._replacement) is not None:
             raise ForeignClusterError(replacement)
         self.is_refused = False
@@ -79,5 +88,5 @@ class ClusterBinding:
         if is_unrelated and self._floor.is_above_head(bank):
             description = f"{format_cluster(observed)}, which lacks versions that the station saw"
             self._refuse_cluster(observed, description)
-        self.check_identity(observed)
+        self.check_identity(observed, timeout_seconds)
         bank.part_type_binding.bind_part_type(timeout_seconds)

@@ -71,8 +71,10 @@ class Components:
             self.reference_set = ReferenceSet(self.database, options.disk_budget_bytes)
             properties = self.database.read_properties()
             self._floor = VersionFloor(directory / "floor")
+            stack.callback(self._floor.close)
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
             type_binding = PartTypeBinding(self.database, client)
+            stack.callback(type_binding.close)
             self.bank = PartTypeClient(
                 client,
                 part_type,
@@ -82,6 +84,7 @@ class Components:
                 DEFAULT_TIMEOUT_SECONDS,
             )
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
+            stack.callback(self.binding.close)
             self._heads = HeadTracker(directory, client, part_type, station_id, self.binding)
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)
@@ -107,6 +110,7 @@ class Components:
             )
             stack.callback(self.calibrator.close)
             self.monitor = PartMonitor(directory, self.calibrator, self.reports.request_report)
+            stack.callback(self.monitor.close)
             self.approvals = Approvals(
                 self.database,
                 self.reference_set,

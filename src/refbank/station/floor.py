@@ -7,6 +7,7 @@ from pathlib import Path
 
 from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
+from refbank.station.disk_worker import DiskWorker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -15,9 +16,13 @@ class VersionFloor:
     """Thread-safe."""
 
     def __init__(self, path: Path) -> None:
-        self._path, self._lock, self._write_lock = path, threading.Lock(), threading.Lock()
+        self._path, self._lock = path, threading.Lock()
+        self._writer = DiskWorker("store the version floor")
         # None if unknown, after a lost disk; version 0 if the nodes named an empty bank.
         self.value = self._stored_value = read_state_file(path, tuple[int, str])
+
+    def close(self) -> None:
+        self._writer.shutdown()
 
     @property
     def version(self) -> int:
@@ -26,13 +31,15 @@ class VersionFloor:
     def _get_stored_version(self) -> int:
         return (self._stored_value or (-1, ""))[0]
 
-    def _store_version(self, version: int, digest: str) -> None:
+    def _store_version(self, version: int, digest: str, timeout_seconds: float | None) -> None:
+        def write_file() -> None:
+            if version > self._get_stored_version():
+                trigger_failpoint("station-before-floor-write")
+                write_state_file(self._path, (version, digest))
+                self._stored_value = (version, digest)
+
         if version > self._get_stored_version():  # Other verdicts do not wait for the disk.
-            with self._write_lock:
-                if version > self._get_stored_version():
-                    trigger_failpoint("station-before-floor-write")
-                    write_state_file(self._path, (version, digest))
-                    self._stored_value = (version, digest)
+            self._writer.run_operation(write_file, timeout_seconds)
 
     def _raise_value(self, version: int, digest: str) -> bool:
         with self._lock:
@@ -40,20 +47,21 @@ class VersionFloor:
                 self.value = (version, digest)
             return version == self.value[0]
 
-    def advance_version(self, version: int, digest: str) -> bool:
+    def advance_version(self, version: int, digest: str, timeout_seconds: float | None) -> bool:
         """Persist the version if it is higher. Return False if it is below the floor."""
         if version < self.version:
             return False
-        self._store_version(version, digest)
+        self._store_version(version, digest, timeout_seconds)
         return self._raise_value(version, digest)
 
     def store_ahead(self, version: int, digest: str) -> None:
         """Persist a version that the replica holds durably, without binding running verdicts."""
         if version >= self.version and self.value is not None:
-            self._store_version(version, digest)
+            self._store_version(version, digest, None)
 
     def delete_floor(self) -> None:
-        with self._write_lock, self._lock:
+        """Call it only while the station opens, before any version is stored."""
+        with self._lock:
             self._path.unlink(missing_ok=True)
             self.value = self._stored_value = None
 
@@ -67,7 +75,9 @@ class VersionFloor:
             return True
         return head is None or head.version < value[0]
 
-    def advance_to_head(self, version: int, digest: str, *, has_replica: bool) -> None:
+    def advance_to_head(
+        self, version: int, digest: str, timeout_seconds: float, *, has_replica: bool
+    ) -> None:
         """Raise the floor to a head that the nodes have named, and no verdict yet.
 
         With `has_replica`, the stored floor stays where it is. If an outage begins before the
@@ -76,7 +86,7 @@ class VersionFloor:
         if has_replica and self.value is not None:
             self._raise_value(version, digest)
         else:
-            self.advance_version(version, digest)
+            self.advance_version(version, digest, timeout_seconds)
 
     @property
     def has_unstored_head(self) -> bool:
@@ -84,6 +94,6 @@ class VersionFloor:
 
     def withdraw_head(self) -> None:
         """Return to the stored floor, which is at least the version of every verdict."""
-        with self._write_lock, self._lock:
+        with self._lock:
             if self.has_unstored_head:
                 self.value = self._stored_value

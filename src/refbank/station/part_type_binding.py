@@ -8,6 +8,7 @@ from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.messages import PartType
 from refbank.station.database import Database
+from refbank.station.disk_worker import DiskWorker
 
 
 class PartTypeBinding:
@@ -18,6 +19,10 @@ class PartTypeBinding:
         properties = database.read_properties()
         self._name, self._is_unbound = properties.part_type, properties.is_part_type_unbound
         self.part_type_id = properties.part_type_id or self._name
+        self._writer = DiskWorker("store the part type's ID")
+
+    def close(self) -> None:
+        self._writer.shutdown()
 
     def _store_id(self, part_type_id: str | None) -> None:
         with self._database.update_properties() as properties:
@@ -41,7 +46,9 @@ class PartTypeBinding:
             part_type = self._client.get_part_type(
                 self._name, from_quorum=True, timeout_seconds=timeout_seconds
             )
-            self._store_id(part_type.part_type_id)
+            self._writer.run_operation(
+                lambda: self._store_id(part_type.part_type_id), timeout_seconds
+            )
             return part_type
         return self._client.get_part_type(
             self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds

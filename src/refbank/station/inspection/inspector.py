@@ -80,13 +80,28 @@ class Inspector:
         above_threshold_only: bool,
         timeout_seconds: float,
     ) -> Verdict:
+        # If the floor cannot be stored, the replica must not pass what the cluster has rejected.
+        rejected_versions: list[int] = []
+
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
         ) -> Verdict:
             bank = dataclasses.replace(self.bank, scorer=scorer)
             while True:
-                if verdict := self._judge_part(
+                judgment = self._judge_part(
                     path, bank, part, top_count, above_threshold_only, options
+                )
+                if judgment is None:
+                    continue
+                verdict, result = judgment
+                if verdict.outcome != "pass":
+                    rejected_versions.append(result.version)
+                elif result.version < max(rejected_versions, default=0):
+                    raise UnavailableError(
+                        f"the part does not pass on a version above {result.version}"
+                    )
+                if self.floor.advance_version(
+                    result.version, result.digest, options.timeout_seconds
                 ):
                     return verdict
 
@@ -102,7 +117,7 @@ class Inspector:
         except RefbankError:
             # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
             if self.binding.identity and (observed := client.get_cluster_identity()):
-                self.binding.check_identity(observed)
+                self.binding.check_identity(observed, options.timeout_seconds)
             raise
 
     def _judge_part(
@@ -113,10 +128,11 @@ class Inspector:
         top_count: int | None,
         above_threshold_only: bool,
         options: CallOptions,
-    ) -> Verdict | None:
-        """Return None if the version or the threshold became outdated in the meantime."""
+    ) -> tuple[Verdict, ScoreResult] | None:
+        """Return None if the threshold became outdated in the meantime."""
         if path == "local" and (observed := bank.client.get_cluster_identity()) is not None:
-            self.binding.check_identity(observed)  # A restore makes the replica unusable.
+            # A restore makes the replica unusable.
+            self.binding.check_identity(observed, options.timeout_seconds)
         threshold = self.calibrator.threshold  # read once, since a recalibration replaces it
         if above_threshold_only and threshold is not None:
             result = _score_above_threshold(bank, part, top_count, threshold, options)
@@ -125,8 +141,9 @@ class Inspector:
             if np.isnan(result.distances).all():  # Only the threshold mode reads that as a pass.
                 raise UnavailableError(f"version={result.version} was answered without a distance")
         if path == "cluster":
-            self.binding.check_identity(bank.client.get_cluster_identity())
-            self.heads.adopt_version(result.version, _VERDICT_ADOPTION_SECONDS)
+            self.binding.check_identity(bank.client.get_cluster_identity(), options.timeout_seconds)
+            wait_seconds = min(_VERDICT_ADOPTION_SECONDS, (options.timeout_seconds or 0.0) / 2)
+            self.heads.adopt_version(result.version, wait_seconds)
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",
@@ -152,9 +169,7 @@ class Inspector:
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         required_version = self.paths.get_status().required_version
         verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
-        if self.floor.advance_version(result.version, result.digest):
-            return verdict
-        return None
+        return verdict, result
 
     def _measure_confirmation_age(self, path: ScoringPath, result: ScoreResult) -> float | None:
         if path == "local" and self.paths.replica is not None:

@@ -7,13 +7,14 @@ import dataclasses
 import logging
 import random
 import threading
-import time
 
 from refbank.errors import ForeignClusterError, RefbankError, UnavailableError
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
+from refbank.system.clock import read_uptime_seconds
 
 OPEN_TIMEOUT_SECONDS = 2.0  # of each request
 _RETRY_INTERVAL_SECONDS = 1.0
@@ -52,32 +53,45 @@ class OpeningCheck:
 
     def read_head(self, quorum_timeout_seconds: float = OPEN_TIMEOUT_SECONDS) -> None:
         """Complete the check, or raise. A quorum's head spares a request to every node."""
-        client, replica, started_at = self._bank.client, self._paths.replica, time.monotonic()
-        is_confirmed = True
+        started_at = read_uptime_seconds()
         try:
             bank = dataclasses.replace(self._bank, timeout_seconds=quorum_timeout_seconds)
             manifest = bank.read_head()
-            head = (0, "") if manifest is None else (manifest.version, manifest.digest)
         except UnavailableError:
             if self._floor.value is None:  # After a lost disk, nothing bounds a stale node's error.
                 raise
-            is_confirmed = False
-            head = client.survey_heads(
-                self._bank.part_type,
-                part_type_id=self._bank.part_type_id,
-                timeout_seconds=OPEN_TIMEOUT_SECONDS,
-            )
-        self._binding.check_identity(client.get_cluster_identity())
-        has_replica = replica is not None and replica.has_stored_version
-        self._floor.advance_to_head(*head, has_replica=has_replica)
-        if replica is not None and is_confirmed and head[0] > 0:
-            replica.confirm_head(head[1], started_at)
+            self._adopt_head(self._survey_heads(), quorum_timeout_seconds)
+            return
+        head = (0, "") if manifest is None else (manifest.version, manifest.digest)
+        self._adopt_head(head, quorum_timeout_seconds)
+        if self._paths.replica is not None and manifest is not None:
+            self._paths.replica.confirm_head(manifest.digest, started_at)
+
+    def _survey_heads(self) -> tuple[int, str]:
+        bank = self._bank
+        return bank.client.survey_heads(
+            bank.part_type, part_type_id=bank.part_type_id, timeout_seconds=OPEN_TIMEOUT_SECONDS
+        )
+
+    def _adopt_head(self, head: tuple[int, str], timeout_seconds: float) -> None:
+        self._binding.check_identity(self._bank.client.get_cluster_identity(), timeout_seconds)
+        has_replica = self._paths.replica is not None and self._paths.replica.has_stored_version
+        self._floor.advance_to_head(*head, timeout_seconds, has_replica=has_replica)
         self._is_complete = True
 
     def record_failure(self, error: UnavailableError) -> None:
-        """No node of the station's cluster has answered with a head."""
+        """A request has failed. It tries the nodes in turn, so it may have missed one that answers.
+
+        The stored version is trusted only after a request to all nodes at once has failed too.
+        """
         is_trusted = self._trusts_stored_version and self._floor.value is not None
-        if is_trusted and not isinstance(error, ForeignClusterError):
+        if not is_trusted or isinstance(error, ForeignClusterError):
+            return
+        try:
+            self._adopt_head(self._survey_heads(), OPEN_TIMEOUT_SECONDS)
+        except (ForeignClusterError, StalledDiskError) as refusal:
+            logger.info("the station cannot adopt a node's head: %s", refusal)
+        except UnavailableError:
             logger.warning("the station trusts its stored version: %s", error)
             self._floor.withdraw_head()
             self._is_complete = True

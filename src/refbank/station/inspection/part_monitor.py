@@ -15,6 +15,7 @@ from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.calibration.held_out_parts import HeldOutParts
 from refbank.station.calibration.part_model import summarize_part
 from refbank.station.calibration.shift_window import ShiftWindow
+from refbank.station.disk_worker import DiskWorker
 from refbank.station.results import Verdict
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -29,10 +30,13 @@ class PartMonitor:
     ) -> None:
         """`on_change` is called when a shift starts or ends."""
         self._path, self._calibrator, self._on_change = directory / "shift", calibrator, on_change
-        self._lock = threading.Lock()
+        self._lock, self._writer = threading.Lock(), DiskWorker("store the shift")
         # A shift is relative to one set of calibration parts, which their digest identifies.
         self._shifted_digest = read_state_file(self._path, str) or None
         self._window: tuple[HeldOutParts, ShiftWindow] | None = None
+
+    def close(self) -> None:
+        self._writer.shutdown()
 
     @property
     def has_shift(self) -> bool:
@@ -63,9 +67,12 @@ class PartMonitor:
             if window.has_shift == had_shift:
                 return
             self._shifted_digest = parts.file.digest if window.has_shift else None
-            logger.warning("a shift of the recent parts has %s", "ended" if had_shift else "begun")
-            try:
-                write_state_file(self._path, self._shifted_digest or "")
-            except OSError as error:  # A full disk must not change the verdict.
-                logger.error("cannot write %s: %s", self._path, error)
+            self._writer.submit(self._store_shift, self._shifted_digest)  # No verdict waits for it.
         self._on_change()
+
+    def _store_shift(self, shifted_digest: str | None) -> None:
+        logger.warning("a shift of the recent parts has %s", "begun" if shifted_digest else "ended")
+        try:
+            write_state_file(self._path, shifted_digest or "")
+        except OSError as error:
+            logger.error("cannot write %s: %s", self._path, error)

@@ -166,8 +166,7 @@ class StationReplica:
         return self._subscriber.count_bytes()
 
     def confirm_head(self, digest: str, confirmed_at: float) -> None:
-        """Record that the station has read this head from a quorum by itself."""
-        confirmed_at += read_uptime_seconds() - time.monotonic()
+        """Record that the station has read this head from a quorum, by `read_uptime_seconds`."""
         self._loop.call_soon_threadsafe(self._record_confirmation, digest, confirmed_at)
 
     def get_confirmation_time(self, digest: str) -> float | None:

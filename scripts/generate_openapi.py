@@ -21,7 +21,7 @@ from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.origins import Origins
+from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.packs import PackSummary
 from refbank.protocol.replication import HeadQuery, HeadResponse
@@ -189,6 +189,23 @@ OPERATIONS = {
         "Read one page of a retracted contribution's rows. A station may read only its own.",
         Content(f"A float32 .npy array with {PAGE} of rows; empty past the last row."),
         query=stations.OffsetQuery,
+    ),
+    "export_withdrawn_vectors": Operation(
+        "Read one page of a contribution's withdrawn rows. A station may read only its own.",
+        Content(f"A float32 .npy array with {PAGE} of rows; empty past the last row."),
+        query=stations.OffsetQuery,
+    ),
+    "list_approvals": Operation(
+        "List the approval batches behind a contribution. A station may read only its own.",
+        list[Approval],
+    ),
+    "list_station_reviews": Operation(
+        "List a station's held and rejected uploads, from a quorum.", reviews.StationReviews
+    ),
+    "cancel_sequence": Operation(
+        "Refuse any upload with this sequence that is not stored yet, such as one that timed out.",
+        ledger.SequenceCancellation,
+        ledger.SequenceCancellation,
     ),
     "send_station_report": Operation(
         "Report a station's state. Repeat it every minute; it expires after 10.",

@@ -55,6 +55,13 @@ class OverloadedError(UnavailableError):
         self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.
 
 
+class NotRecordedError(RefbankError):
+    """The station could not store the request, so no sync completes it. Repeat the call."""
+
+    code = "not_recorded"
+    http_status = 507
+
+
 class ReviewError(RefbankError):
     """The upload is not acknowledged, because screening found it suspicious."""
 

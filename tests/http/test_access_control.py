@@ -25,6 +25,7 @@ STATION_CHANGES = {
         "head-checks",
         "withdrawals",
         "contributions/{contribution_id}/retraction",
+        "stations/{station_id}/cancellations",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",
     )

@@ -127,6 +127,12 @@ def test_every_operation_answers_as_described(
     assert call("list_packs", **door) == []
     call("list_station_changes", **door, station_id="s1", after_version=1)
     call("export_retracted_vectors", **contribution, offset=10)
+    call("export_withdrawn_vectors", **contribution)
+    assert call("list_approvals", **contribution) == []
+    (upload,) = call("list_station_reviews", **door, station_id="s2")["uploads"]
+    assert upload["review"]["rejection"]
+    call("cancel_sequence", {"sequence": 3}, **door, station_id="s1")
+    call("submit_contribution", body, **door, station_id="s1", sequence=3, expected_status=409)
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("relay_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)

@@ -37,6 +37,12 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     origins_bytes: Annotated[int, Meta(ge=1, le=MAX_ORIGINS_BYTES)] | None = None
 
 
+class SequenceCancellation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """From now on, an upload with `sequence` is a conflict, unless the cluster already has it."""
+
+    sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
 class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=False):
     """Proof of acknowledgement. Every resend of a contribution returns an equal receipt."""
 
@@ -152,6 +158,10 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
         if event == "published":
             return self.version
         return self.retracted_version if self.retraction else self.withdrawn_version
+
+    def list_withdrawn_rows(self) -> list[int]:
+        """Return the ascending row indices of all `withdrawals`."""
+        return sorted({index for item in self.withdrawals for index in item.row_indices})
 
     def add_pending(
         self, retraction: Retraction | None, withdrawals: Iterable[Withdrawal]

@@ -25,9 +25,13 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     part_id: Annotated[str, Meta(max_length=MAX_PART_ID_LENGTH)] | None = None
 
     def matches(self, other: Approval) -> bool:
-        """An old or a replaced disk issues batch IDs again, but at other times."""
+        """Compare within one upload. Another disk issues batch IDs again, but at other times."""
         times = {self.approved_at, other.approved_at} - {None}
         return self.batch_id == other.batch_id and len(times) <= 1
+
+    def is_same_batch(self, other: Approval) -> bool:
+        """Compare approvals of different uploads. Without a time, a batch ID identifies nothing."""
+        return None not in (self.approved_at, other.approved_at) and self.matches(other)
 
 
 class ApprovalRows(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +57,11 @@ class Origins(msgspec.Struct, frozen=True, kw_only=True):
                 patch_index = item.patch_indices[item.row_indices.index(row_index)]
                 return RowOrigin(**msgspec.structs.asdict(item.approval), patch_index=patch_index)
         return None
+
+    def find_time_range(self) -> tuple[float, float] | None:
+        """Return the first and last `approved_at`, or None if any is unknown."""
+        times = [t for item in self.approvals if (t := item.approval.approved_at) is not None]
+        return (min(times), max(times)) if 0 < len(times) == len(self.approvals) else None
 
     def list_rows(self, approval: Approval) -> list[int]:
         matching = (item for item in self.approvals if item.approval.matches(approval))

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import msgspec
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.messages import Text
 
 BATCH_IDS_HEADER = "Refbank-Batch-Ids"  # A header, since older nodes refuse unknown parameters.
@@ -54,6 +55,21 @@ class HeldContribution(msgspec.Struct, frozen=True, kw_only=True):
     # The station's recent acknowledged contributions that are not retracted, oldest first. They
     # may have the same fault. Computed for each answer, and not stored.
     recent_contribution_ids: tuple[str, ...] = ()
+    # The first and last `approved_at` of its batches, if the upload named all of them.
+    approval_time_range: tuple[float, float] | None = None
+
+
+class ReviewedUpload(msgspec.Struct, frozen=True, kw_only=True):
+    review: HeldContribution
+    withdrawals: list[Withdrawal]  # They apply if the upload is approved.
+
+
+class StationReviews(msgspec.Struct, frozen=True, kw_only=True):
+    """The cluster's state of a station's uploads that are not in the ledger."""
+
+    uploads: list[ReviewedUpload] = []  # held or rejected
+    max_reserved_sequence: int = 0  # by those uploads, or by a cancellation
+    unmatched_retraction_ids: list[str] = []  # the contribution IDs of the whole part type
 
 
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -5,10 +5,11 @@ from __future__ import annotations
 import logging
 import sqlite3
 import threading
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Generator, Iterator
+from contextlib import AbstractContextManager, closing, contextmanager
 from pathlib import Path
 from typing import Any
+from weakref import WeakSet
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 4
+STATION_FORMAT_VERSION = 5
 DATABASE_FILE_NAME = "station.sqlite"
 _BUSY_TIMEOUT_SECONDS = 60.0
 
@@ -69,8 +70,33 @@ CREATE TABLE withdrawals (
 PRAGMA user_version = 4;
 COMMIT;
 """
+# A removal's `last_batch_id` is the newest batch when it was recorded. Later ones are no copies.
+# The last statement repairs values that release 0.4.0 stored but could not decode.
+_FIFTH_SCHEMA = """
+BEGIN;
+CREATE TABLE upload_rows (
+    entry_id INTEGER PRIMARY KEY, last_batch_id INTEGER NOT NULL, data BLOB NOT NULL);
+CREATE TABLE incomplete_batches (batch_id INTEGER PRIMARY KEY);
+CREATE TABLE row_withdrawals (
+    withdrawal_id TEXT PRIMARY KEY, digest TEXT NOT NULL, last_batch_id INTEGER NOT NULL,
+    has_marked_copies INTEGER NOT NULL, encoded BLOB NOT NULL);
+ALTER TABLE withdrawals ADD COLUMN last_batch_id INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE withdrawals ADD COLUMN needs_cancellation INTEGER NOT NULL DEFAULT 0;
+UPDATE withdrawals SET last_batch_id = (SELECT ifnull(max(batch_id), 0) FROM batches);
+CREATE TABLE batch_digests (batch_id INTEGER PRIMARY KEY, digest BLOB NOT NULL);
+UPDATE properties SET encoded = (
+    SELECT CAST(json_set(
+        document,
+        '$.extractor_id', CASE json_type(document, '$.extractor_id')
+            WHEN 'text' THEN json_extract(document, '$.extractor_id') END,
+        '$.spent_at', ifnull(json_extract(document, '$.spent_at'), 0),
+        '$.spent_vector_count', ifnull(json_extract(document, '$.spent_vector_count'), 0)
+    ) AS BLOB) FROM (SELECT CAST(encoded AS TEXT) AS document));
+PRAGMA user_version = 5;
+COMMIT;
+"""
 # By the format version that each starts from.
-_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA)
+_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA)
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +114,7 @@ class Properties(msgspec.Struct, kw_only=True):
     filter_threshold: float = 0.0
     checked_version: int = 0  # no covering row was removed by a version up to this one
     newest_version: tuple[int, str] | None = None  # that a covering row may come from
-    discarded_patch_count: int = 0  # were still waiting when the disk budget evicted them
+    discarded_patch_count: int = 0  # were still waiting when a release up to 0.4.0 evicted them
     discarded_radius: float = 0.0  # residual radius of all evicted segments
     # From format 1: foreign contributions up to each version come from batches up to its ID.
     last_batch_id_by_unknown_version: dict[int, int] = {}
@@ -97,6 +123,17 @@ class Properties(msgspec.Struct, kw_only=True):
     extractor_id: str | None = None  # of the stored patches and held-out parts
     part_type_id: str | None = None  # None: the name, as in state of release 0.3.0
     is_part_type_unbound: bool = False  # no cluster has named the ID yet
+    has_listed_incomplete_batches: bool = False  # from the patch states of format 4 and earlier
+
+
+def _encode_properties(properties: Properties) -> bytes:
+    """Refuse a value that could not be decoded, since the directory would not open again."""
+    try:
+        encoded = msgspec.json.encode(properties)
+        msgspec.json.decode(encoded, type=Properties)
+    except (TypeError, UnicodeError, msgspec.MsgspecError) as error:
+        raise InvalidInputError(f"an argument of the Station is invalid: {error}") from error
+    return encoded
 
 
 def read_stored_properties(path: Path) -> Properties:
@@ -110,11 +147,17 @@ def read_stored_properties(path: Path) -> Properties:
     return msgspec.json.decode(encoded, type=Properties)
 
 
+class _ThreadTransactions(threading.local):
+    def __init__(self) -> None:
+        self.generators: WeakSet[Generator[None]] = WeakSet()
+
+
 class Database:
     """Thread-safe. Transactions nest, and only the outermost one commits."""
 
     def __init__(self, path: Path, part_type: str, station_id: str) -> None:
         self._path, self._lock = path, threading.RLock()
+        self._transactions = _ThreadTransactions()
         path.touch(mode=0o600)
         self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         try:
@@ -159,15 +202,26 @@ class Database:
                 "or start with an empty one"
             ) from error
 
-    @contextmanager
-    def open_transaction(self) -> Iterator[None]:
+    def _run_transaction(self) -> Generator[None]:
         with self._lock, self._translate_errors():
             if self._connection.in_transaction:
                 yield
             else:
-                self._connection.execute("BEGIN")
                 with self._connection:
+                    self._connection.execute("BEGIN")
                     yield
+
+    def open_transaction(self) -> AbstractContextManager[None]:
+        self._transactions.generators.add(generator := self._run_transaction())
+        return contextmanager(lambda: generator)()
+
+    def abort_transactions(self) -> None:
+        """Roll back and unlock whatever the calling thread has left open. Call it outside any.
+
+        A KeyboardInterrupt within `__enter__` or `__exit__` skips the cleanup of a `with` block.
+        """
+        for generator in list(self._transactions.generators):
+            generator.close()
 
     def run_query(self, statement: str, *parameters: object) -> list[Any]:
         with self._lock, self._translate_errors():
@@ -190,7 +244,7 @@ class Database:
         with self.open_transaction():
             properties = self.read_properties()
             yield properties
-            self.run_query("UPDATE properties SET encoded = ?", msgspec.json.encode(properties))
+            self.run_query("UPDATE properties SET encoded = ?", _encode_properties(properties))
 
     def count_used_bytes(self) -> int:
         """Return the size of the file, less the free pages that later writes reuse."""

@@ -8,14 +8,17 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
+from refbank.client.calls.base import create_message
 from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.heads import HeadCheck, SignedHead
-from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt, SequenceCancellation
 from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array
+from refbank.protocol.origins import Approval
+from refbank.protocol.reviews import StationReviews
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.vectors import Vectors
 
@@ -46,20 +49,65 @@ class StationCalls(LedgerCalls):
             part_type, "GET", path, list[ContributionRecord], timeout_seconds, query=query
         )
 
-    async def export_retracted_vectors(
+    async def list_station_reviews(
+        self, part_type: str, station_id: str, *, timeout_seconds: float = TIMEOUT
+    ) -> StationReviews:
+        """Return the station's held and rejected uploads, from a quorum."""
+        path = format_path(
+            part_type, "stations", validate_name(station_id, "station_id"), "reviews"
+        )
+        return await self._request_ledger(part_type, "GET", path, StationReviews, timeout_seconds)
+
+    async def cancel_sequence(
+        self, part_type: str, station_id: str, sequence: int, *, timeout_seconds: float = TIMEOUT
+    ) -> None:
+        """Make the cluster refuse any upload with `sequence` that it has not stored yet."""
+        path = format_path(
+            part_type, "stations", validate_name(station_id, "station_id"), "cancellations"
+        )
+        message = create_message(SequenceCancellation, sequence=sequence)
+        await self._request_ledger(
+            part_type, "POST", path, SequenceCancellation, timeout_seconds, message=message
+        )
+
+    async def list_approvals(
         self, receipt: Receipt, *, timeout_seconds: float = TIMEOUT
+    ) -> list[Approval]:
+        """Return the approval batches that a contribution named as the origins of its rows."""
+        path = format_contribution_path(receipt.part_type, receipt.contribution_id) + "/approvals"
+        return await self._request_ledger(
+            receipt.part_type, "GET", path, list[Approval], timeout_seconds
+        )
+
+    async def _export_removed_rows(
+        self, receipt: Receipt, resource: str, row_count: int, timeout_seconds: float
     ) -> Vectors:
-        """Return the rows of a published contribution that has been retracted."""
-        path = format_contribution_path(receipt.part_type, receipt.contribution_id)
+        path = f"{format_contribution_path(receipt.part_type, receipt.contribution_id)}/{resource}"
         pages: list[Vectors] = []
-        while (offset := sum(map(len, pages))) < receipt.row_count:
+        while (offset := sum(map(len, pages))) < max(row_count, 1):
             body = await self._connection.request_bytes(
-                "GET", path + "/retracted-vectors", timeout_seconds, query={"offset": offset}
+                "GET", path, timeout_seconds, query={"offset": offset}
             )
             pages.append(decode_array(body))
             if len(pages[-1]) == 0:
                 break
         return np.concatenate(pages)
+
+    async def export_retracted_vectors(
+        self, receipt: Receipt, *, timeout_seconds: float = TIMEOUT
+    ) -> Vectors:
+        """Return the rows of a contribution that has been retracted."""
+        return await self._export_removed_rows(
+            receipt, "retracted-vectors", receipt.row_count, timeout_seconds
+        )
+
+    async def export_withdrawn_vectors(
+        self, record: ContributionRecord, *, timeout_seconds: float = TIMEOUT
+    ) -> Vectors:
+        """Return the rows that have been withdrawn from a contribution, in its order."""
+        return await self._export_removed_rows(
+            record.receipt, "withdrawn-vectors", len(record.list_withdrawn_rows()), timeout_seconds
+        )
 
     async def get_signed_head(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT

@@ -5,14 +5,15 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
-from refbank.banks.export import read_vectors
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError
 from refbank.protocol.credentials import check_part_type_access
+from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.stations import ReceivedReport, StationReport
@@ -26,8 +27,10 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.api.versions import Offset
+from refbank.server.archive.archive import Archive
 from refbank.server.archive.station_ledger import read_station_changes
 from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
+from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.node import Node
 
 _MAX_REPORT_BYTES = 4096
@@ -58,19 +61,34 @@ def _get_station_id(request: web.Request) -> str:
     return validate_name(request.match_info["station_id"], "station_id")
 
 
+async def _find_own_contribution(
+    request: web.Request, uploads: StationUploads
+) -> tuple[ContributionRecord, str]:
+    contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
+    record, blob = await uploads.find_contribution(contribution_id)
+    _authorize_station(request, record.receipt.station_id)
+    return record, blob
+
+
 class StationApi:
     def __init__(self, node: Node) -> None:
         self._node, self._reports = node, node.station_reports
 
     def list_endpoints(self) -> list[Endpoint]:
-        changes = PART_TYPE + "/stations/{station_id}/changes"
-        vectors = PART_TYPE + "/contributions/{contribution_id}/retracted-vectors"
+        station = PART_TYPE + "/stations/{station_id}"
+        item = PART_TYPE + "/contributions/{contribution_id}"
+        cancellations = station + "/cancellations"
+        retracted, withdrawn = item + "/retracted-vectors", item + "/withdrawn-vectors"
         reports = PART_TYPE + "/station-reports"
         report = reports + "/{station_id}"
         internal = "/internal/part-types/{part_type}/station-reports"
         return [
-            Endpoint("GET", changes, self.list_station_changes, EVERYONE, "group"),
-            Endpoint("GET", vectors, self.export_retracted_vectors, EVERYONE, "group"),
+            Endpoint("GET", station + "/changes", self.list_station_changes, EVERYONE, "group"),
+            Endpoint("GET", station + "/reviews", self.list_station_reviews, CONTRIBUTORS, "group"),
+            Endpoint("POST", cancellations, self.cancel_sequence, CONTRIBUTORS, "group"),
+            Endpoint("GET", item + "/approvals", self.list_approvals, CONTRIBUTORS, "group"),
+            Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
+            Endpoint("GET", withdrawn, self.export_withdrawn_vectors, CONTRIBUTORS, "group"),
             Endpoint(
                 "PUT", report, self.send_station_report, CONTRIBUTORS, "group", _MAX_REPORT_BYTES
             ),
@@ -99,34 +117,50 @@ class StationApi:
         )
         return create_json_response(records)
 
-    async def export_retracted_vectors(self, request: web.Request) -> web.Response:
-        """A station must recognize its retracted rows, also if its disk no longer holds them."""
-        offset = parse_parameters(request.query, OffsetQuery).offset
-        contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
+    async def _open_uploads(self, request: web.Request) -> tuple[Archive, StationUploads]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        await archive.read_head()
-        version = archive.version
-        record = await archive.fetcher.read_locally(
-            archive.store.history.get_contribution, contribution_id
-        )
-        if record is not None and record.retraction is None:
-            changes = await read_station_changes(
-                archive.coordinator, archive, record.receipt.station_id, version
-            )
-            record = next((item for item in changes if item.receipt == record.receipt), None)
-        if record is None or record.retraction is None or record.first_vector_id is None:
+        return archive, StationUploads(archive, self._node.create_ingest(archive))
+
+    async def list_station_reviews(self, request: web.Request) -> web.Response:
+        _, uploads = await self._open_uploads(request)
+        _authorize_station(request, station_id := _get_station_id(request))
+        return create_json_response(await uploads.list_reviews(station_id))
+
+    async def cancel_sequence(self, request: web.Request) -> web.Response:
+        _authorize_station(request, station_id := _get_station_id(request))
+        message = await read_message(request, SequenceCancellation)
+        _, uploads = await self._open_uploads(request)
+        await uploads.cancel_sequence(station_id, message.sequence)
+        return create_json_response(message)
+
+    async def list_approvals(self, request: web.Request) -> web.Response:
+        _, uploads = await self._open_uploads(request)
+        _, blob = await _find_own_contribution(request, uploads)
+        return create_json_response(await uploads.list_approvals(blob))
+
+    async def _export_rows(
+        self, request: web.Request, select_rows: Callable[[ContributionRecord], Sequence[int]]
+    ) -> web.Response:
+        """A station must recognize its removed rows, also if its disk no longer holds them."""
+        offset = parse_parameters(request.query, OffsetQuery).offset
+        archive, uploads = await self._open_uploads(request)
+        record, blob = await _find_own_contribution(request, uploads)
+        if not (row_indices := select_rows(record)):
             raise NotFoundError(
-                f"part_type={archive.name!r} has no published and retracted "
-                f"contribution_id={contribution_id!r}"
+                f"contribution_id={record.receipt.contribution_id!r} of part_type="
+                f"{archive.name!r} has no {request.url.name}"
             )
-        _authorize_station(request, record.receipt.station_id)
-        dimension = archive.part_type.dimension
-        row_indices = np.arange(record.receipt.row_count)[offset:]
-        ids = record.first_vector_id + row_indices[: DOWNLOAD_PAGE_BYTES // (4 * dimension)]
-        if len(ids) == 0:
-            return create_array_response(np.empty((0, dimension), np.float32))
-        vectors = await archive.fetcher.read_locally(read_vectors, archive.store, ids)
-        return create_array_response(vectors)
+        page_size = DOWNLOAD_PAGE_BYTES // (4 * archive.part_type.dimension)
+        page = np.array(row_indices[offset : offset + page_size], np.int64)
+        return create_array_response(await uploads.read_rows(record, blob, page))
+
+    async def export_retracted_vectors(self, request: web.Request) -> web.Response:
+        return await self._export_rows(
+            request, lambda record: range(record.receipt.row_count if record.retraction else 0)
+        )
+
+    async def export_withdrawn_vectors(self, request: web.Request) -> web.Response:
+        return await self._export_rows(request, ContributionRecord.list_withdrawn_rows)
 
     async def _find_reported_name(self, request: web.Request, report: StationReport) -> str:
         """A station of a deleted part type must not count among those of the name's next one."""

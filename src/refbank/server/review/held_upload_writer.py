@@ -68,6 +68,7 @@ class HeldUploadWriter:
             held_at=time.time(),
             reason=reason,
             batch_ids=upload.batch_ids,
+            approval_time_range=upload.origins.find_time_range() if upload.origins else None,
         )
         # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
         quota_key = keys.format_quota_key(self._name, upload.station_id)

@@ -50,7 +50,7 @@ class BatchWithdrawals:
     def record_batch(self, batch_id: int, reason: str) -> None:
         """Durably keep the batch out of all uploads."""
         with self._database.open_transaction():
-            statement = "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE)"
+            statement = "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE, 0, FALSE)"
             self._database.run_query(statement, batch_id, reason)
             self._reference_set.quarantine_batches([batch_id])
         trigger_failpoint("station-after-withdrawal-write")

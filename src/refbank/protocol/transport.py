@@ -39,7 +39,12 @@ Query = Mapping[str, str | int | float | None]
 Authenticator = Callable[[str], Mapping[str, str]]  # returns the headers for a node's URL
 
 CONNECT_TIMEOUT_SECONDS = 3.0
-_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 10}
+_KEEPALIVE_OPTIONS = {
+    "TCP_KEEPIDLE": 4,
+    "TCP_KEEPINTVL": 2,
+    "TCP_KEEPCNT": 10,
+    "TCP_USER_TIMEOUT": 24_000,  # milliseconds; TCP sends no probe while data is unacknowledged
+}
 _TEMPORARY_STATUSES = (408, 421, 425, 429)  # besides 5xx
 _ERROR_TYPES = {
     error_type.code: error_type

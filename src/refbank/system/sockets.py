@@ -6,7 +6,7 @@ import sys
 from typing import Any
 
 # Python omits a constant that the headers of its build machine lacked, as conda-forge's does.
-_LINUX_OPTIONS = {"SO_MAX_PACING_RATE": 47, "TCP_NOTSENT_LOWAT": 25}
+_LINUX_OPTIONS = {"SO_MAX_PACING_RATE": 47, "TCP_NOTSENT_LOWAT": 25, "TCP_USER_TIMEOUT": 18}
 
 
 def set_optional_option(connection: Any, name: str, value: int) -> None:

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 
+import aiohttp
 import pytest
+
+from refbank.errors import InvalidInputError
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
@@ -108,3 +111,39 @@ async def test_largest_transaction_and_large_read(open_stores):
         assert get_values(await store.read_cached(["large/"])) == expected
         result = await store.transact(puts={"large/last": b""}, reads=["large/", "absent/"])
         assert get_values(result) == expected | {"large/last": b""}
+
+
+async def test_both_stores_refuse_a_transaction_beyond_the_limits_of_etcd(open_stores):
+    async with open_stores() as (store, _, _):
+        for puts in {f"p/{index}": b"" for index in range(128)}, {"p/0": bytes(1_600_000)}:
+            with pytest.raises(InvalidInputError, match="the limits are"):
+                await store.transact(puts=puts)
+        assert not (await store.transact(reads=["p/"])).records
+        puts = {f"p/{index:0200}": bytes(11_400) for index in range(127)}
+        assert (await store.transact(conditions=dict.fromkeys(puts, 0), puts=puts)).succeeded
+
+
+async def test_large_values_are_read_through_a_gateway_that_limits_responses(
+    create_cluster, monkeypatch
+):
+    read_body = aiohttp.ClientResponse.read
+
+    async def read_limited_body(response):  # as etcd 3.4.16 answers
+        if len(body := await read_body(response)) <= 2**22:
+            return body
+        response.status = 429
+        return b"grpc: received message larger than max (%d vs. 4194304)" % len(body)
+
+    monkeypatch.setattr(aiohttp.ClientResponse, "read", read_limited_body)
+    expected = {f"large/{index}": bytes([index]) * 600_000 for index in range(8)}
+    async with create_cluster(3, "etcd") as cluster:
+        await cluster.start(*cluster.nodes)
+        store, other_store, _ = (node.store for node in cluster.nodes)
+        for key, value in expected.items():
+            await store.transact(puts={key: value})
+        assert get_values(await store.read_cached(["large/"])) == expected
+        assert get_values(await other_store.transact(reads=["large/"])) == expected
+        result = await store.transact(puts={"hold": b"1"}, reads=["absent", "large/", "hold"])
+        assert get_values(result) == expected | {"hold": b"1"}
+        await cluster.nodes[2].kill()
+        await cluster.start(cluster.nodes[2])  # Its admission reads all keys.

@@ -7,9 +7,10 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from refbank.errors import InvalidInputError, OverloadedError
+from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.storage.metadata import Record, TransactionResult
 
 PART_TYPE = SimpleNamespace(name="p", dimension=256, capacity=2_000_000)
 EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2_000_000, 8)
@@ -114,6 +115,25 @@ def admit_upload():
         asyncio.run(backlog.admit_upload(archive, station_id, contribution_id, vectors))
 
     return run_admission
+
+
+async def test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler():
+    async def read_cached(keys):
+        if keys == ["tail/door/entries/"]:
+            raise UnavailableError("timeout")
+        return TransactionResult(True, 1, {k: Record(b"1", 1) for k in keys if "pending/" in k})
+
+    catalog = SimpleNamespace(
+        heads={},
+        part_types=dict.fromkeys(["door", "hood"], SimpleNamespace(group="main")),
+        list_members=list,
+        add_removal_listener=lambda _: None,
+    )
+    peers = SimpleNamespace(member=SimpleNamespace(group="main", voting=False))
+    store = SimpleNamespace(read_cached=read_cached)
+    backlog = Backlog(SimpleNamespace(catalog=catalog, peers=peers, store=store), 1)
+    await backlog.poll_backlog()
+    assert backlog.pending["hood"].tail_revision == 1
 
 
 def test_the_largest_upload_is_admitted_or_refused_by_its_sampled_cost(admit_upload):

@@ -36,6 +36,10 @@ class RequestRejectedError(UnavailableError):
     """The request certainly had no effect, so it may be sent to another member."""
 
 
+class ResponseTooLargeError(UnavailableError):
+    """The gateway of etcd 3.4.16 drops a response above 4 MiB. The request has been applied."""
+
+
 class EtcdClient:
     def __init__(
         self, get_endpoints: Callable[[], Sequence[str]], ssl_context: ssl.SSLContext
@@ -87,8 +91,11 @@ class EtcdClient:
         if response.status == 200:
             return content
         message = content.decode(errors="replace")
-        is_rejected = any(rejection in message for rejection in _REJECTION_MESSAGES)
-        error_type = RequestRejectedError if is_rejected else UnavailableError
+        error_type = UnavailableError
+        if any(rejection in message for rejection in _REJECTION_MESSAGES):
+            error_type = RequestRejectedError
+        elif "received message larger than max" in message:
+            error_type = ResponseTooLargeError
         raise error_type(f"etcd at {endpoint} refused {path}: {message:.300}")
 
     async def call_any_member(

@@ -10,8 +10,18 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.storage.etcd_client import EtcdClient, Json, RequestRejectedError
-from refbank.storage.metadata import Record, TransactionResult, get_key_range
+from refbank.storage.etcd_client import (
+    EtcdClient,
+    Json,
+    RequestRejectedError,
+    ResponseTooLargeError,
+)
+from refbank.storage.metadata import (
+    Record,
+    TransactionResult,
+    check_transaction_size,
+    get_key_range,
+)
 
 _VALUE_FORMAT_VERSION = 1
 _HEADER_BYTES = 9
@@ -19,8 +29,7 @@ _HEADER_BYTES = 9
 # etcd 3.4 can answer a read-only transaction with stale data.
 _BARRIER_KEY = "barrier"
 
-# The gateway of etcd 3.4.16 refuses a response above 4 MiB, so a prefix is read in pages.
-_PAGE_KEY_COUNT = 500
+_PAGE_KEY_COUNT = 500  # at most; fewer after a ResponseTooLargeError
 
 Post = Callable[[str, Json], Awaitable[Json]]  # sends a path and a body to one member
 
@@ -68,6 +77,7 @@ def encode_transaction(
     reads: Sequence[str] = (),
 ) -> Json:
     """Return the body of a `kv/txn` request that always passes through the Raft log."""
+    check_transaction_size(conditions or {}, puts or {}, deletes, reads)
     read_operations = list(map(_encode_read, reads))
     return {
         "compare": [_encode_condition(*item) for item in (conditions or {}).items()],
@@ -83,16 +93,33 @@ def encode_transaction(
     }
 
 
+def _defer_reads(body: Json) -> Json:
+    """Return the transaction with reads that only count their keys, so its response is small."""
+
+    def defer_read(operation: Json) -> Json:
+        read = operation.get("request_range")
+        return {"request_range": {**read, "count_only": True}} if read else operation
+
+    return {branch: list(map(defer_read, operations)) for branch, operations in body.items()}
+
+
 async def read_range(post: Post, start: bytes, end: bytes, revision: int) -> list[Json]:
     """Return etcd's items with keys in [`start`, `end`) as they were at `revision`."""
     items: list[Json] = []
+    limit = _PAGE_KEY_COUNT
     while True:
-        body = {"key": start, "range_end": end, "revision": revision, "limit": _PAGE_KEY_COUNT}
-        page = await post("kv/range", {**body, "serializable": True})
+        body = {"key": start, "range_end": end, "revision": revision, "limit": limit}
+        try:
+            page = await post("kv/range", {**body, "serializable": True})
+        except ResponseTooLargeError:
+            if limit == 1:
+                raise
+            limit = max(limit // 16, 1)
+            continue
         items += page.get("kvs", ())
         if not page.get("more"):
             return items
-        start = _get_next_key(items)
+        start, limit = _get_next_key(items), min(2 * limit, _PAGE_KEY_COUNT)
 
 
 def _get_next_key(items: Sequence[Json]) -> bytes:
@@ -106,10 +133,11 @@ async def run_transaction(post: Post, body: Json) -> TransactionResult:
     for operation, result in zip(operations, response.get("responses", ()), strict=True):
         page = result.get("response_range", {})
         items += page.get("kvs", ())
-        if page.get("more"):
-            end = operation["request_range"]["range_end"]
+        if page.get("more") or int(page.get("count", 0)) > len(page.get("kvs", ())):
+            read = operation["request_range"]
+            start = _get_next_key(items) if page.get("kvs") else read["key"]
             try:
-                items += await read_range(post, _get_next_key(items), end, revision)
+                items += await read_range(post, start, read["range_end"], revision)
             except RequestRejectedError as error:  # The transaction itself has been applied.
                 raise UnavailableError(str(error)) from error
     return TransactionResult(succeeded, revision, _decode_records(items))
@@ -122,12 +150,19 @@ class EtcdStore:
         self, get_endpoints: Callable[[], Sequence[str]], ssl_context: ssl.SSLContext
     ) -> None:
         self._client = EtcdClient(get_endpoints, ssl_context)
+        self._has_response_limit = False
 
     async def _send_transaction(self, body: Json, is_idempotent: bool) -> TransactionResult:
         async def send_to_member(endpoint: str) -> TransactionResult:
-            return await run_transaction(
-                functools.partial(self._client.post_request, endpoint), body
-            )
+            post = functools.partial(self._client.post_request, endpoint)
+            if not self._has_response_limit:
+                try:
+                    return await run_transaction(post, body)
+                except ResponseTooLargeError:
+                    self._has_response_limit = True
+                    if not is_idempotent:
+                        raise
+            return await run_transaction(post, _defer_reads(body))
 
         return await self._client.call_any_member(send_to_member, is_idempotent=is_idempotent)
 

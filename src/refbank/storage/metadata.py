@@ -6,6 +6,12 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from refbank.errors import InvalidInputError
+
+# etcd's limits are 128 operations, of which its store uses one, and 1.5 MiB.
+MAX_OPERATION_COUNT = 127
+MAX_TRANSACTION_BYTES = 1_500_000
+
 
 def get_key_range(key: str) -> tuple[bytes, bytes]:
     """Return the half-open byte range that `key` names: a prefix if it ends in "/"."""
@@ -30,6 +36,23 @@ class TransactionResult:
         return self.records[key].revision if key in self.records else 0
 
 
+def check_transaction_size(
+    conditions: Mapping[str, int | bytes],
+    puts: Mapping[str, bytes],
+    deletes: Sequence[str],
+    reads: Sequence[str],
+) -> None:
+    """Raise InvalidInputError if etcd would refuse the transaction."""
+    operation_count = max(len(conditions), len(puts) + len(deletes) + len(reads))
+    values = [value for value in (*conditions.values(), *puts.values()) if isinstance(value, bytes)]
+    byte_count = sum(map(len, [*conditions, *puts, *deletes, *reads, *values]))
+    if operation_count > MAX_OPERATION_COUNT or byte_count > MAX_TRANSACTION_BYTES:
+        raise InvalidInputError(
+            f"a metadata transaction has {operation_count} operations and {byte_count} bytes; the "
+            f"limits are {MAX_OPERATION_COUNT} and {MAX_TRANSACTION_BYTES}"
+        )
+
+
 class MetadataStore(Protocol):
     async def transact(
         self,
@@ -39,7 +62,7 @@ class MetadataStore(Protocol):
         deletes: Sequence[str] = (),
         reads: Sequence[str] = (),
     ) -> TransactionResult:
-        """Run one linearizable, durable transaction of at most 100 operations.
+        """Run one linearizable, durable transaction that passes `check_transaction_size`.
 
         A condition maps a key to its expected revision (0: absent) or its expected value. If all
         hold, `puts` and `deletes`, which must not overlap, are applied. `reads` are returned in

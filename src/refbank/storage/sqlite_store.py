@@ -16,7 +16,12 @@ from pathlib import Path
 
 from refbank.errors import UnavailableError
 from refbank.formats import check_format_version
-from refbank.storage.metadata import Record, TransactionResult, get_key_range
+from refbank.storage.metadata import (
+    Record,
+    TransactionResult,
+    check_transaction_size,
+    get_key_range,
+)
 from refbank.storage.sqlite_guard import (
     RevisionMarks,
     create_outdated_error,
@@ -218,6 +223,7 @@ class SqliteStore:
         deletes: Sequence[str] = (),
         reads: Sequence[str] = (),
     ) -> TransactionResult:
+        check_transaction_size(conditions or {}, puts or {}, deletes, reads)
         connection = self._writer if puts or deletes else self._reader
         deadline = time.monotonic() + _TIMEOUT_SECONDS
         run = functools.partial(

@@ -8,7 +8,9 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 
-from refbank.errors import InvalidInputError, OverloadedError
+import msgspec
+
+from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.messages import PartType
 from refbank.server.admission.backlog_limits import (
     MAX_UPLOAD_SECONDS,
@@ -21,7 +23,7 @@ from refbank.server.admission.merge_costs import MergeCosts
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.concurrency import SingleFlight
+from refbank.server.concurrency import SingleFlight, log_failure
 from refbank.server.ledger.tail import Tail
 from refbank.server.workers.pool import WorkerPool
 from refbank.storage.metadata import Record
@@ -90,9 +92,12 @@ class Backlog:
             # A long tail is reread less often, so that the cost stays linear in its length.
             is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
             if work.tail_revision != revision and is_due:
-                records = (await store.read_cached([keys.format_entry_prefix(name)])).records
-                work.tail = Tail.decode(records, name)
-                work.tail_revision, work.tail_read_at = revision, now
+                try:
+                    records = (await store.read_cached([keys.format_entry_prefix(name)])).records
+                    work.tail = Tail.decode(records, name)
+                    work.tail_revision, work.tail_read_at = revision, now
+                except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
+                    log_failure(f"reading the tail of {name}", error)
             pending[name] = work
         self.pending = pending
 

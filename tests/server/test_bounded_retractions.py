@@ -1,5 +1,6 @@
-"""A version applies a bounded subset of the retractions, and the others stay in the tail."""
+"""A version applies all retractions if it can in time. Otherwise some stay in the tail."""
 
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,10 +8,13 @@ import pytest
 
 from refbank import errors
 from refbank.protocol.ledger import Retraction
+from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.search import ExactIndex
 from refbank.server.cluster import keys
+from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.merging import publication
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
+from refbank.testing import LocalCluster
 
 
 async def select_ids(budget, times, vector_count=1000):
@@ -50,8 +54,21 @@ def test_the_budget_follows_the_duration_of_large_retractions():
     assert limits == [2, 0.5, 0.125, 1, 1, 1]
 
 
-def test_a_large_selection_takes_several_certified_versions(admin_client):
-    client, rng, name = admin_client, np.random.default_rng(0), "large-retraction"
+async def test_a_single_retraction_overtakes_whatever_its_clock_and_the_spent_budget():
+    budget = RetractionBudget(100)
+    assert await select_ids(budget, {8: 5.0, 9: 5.0}) == [9]
+    assert await select_ids(budget, {7: 1.0}) == [7]
+    assert budget.deferred_count == 1
+
+
+@pytest.fixture
+def deferring_client(tmp_path):
+    with LocalCluster(tmp_path, environment={"REFBANK_UNBOUNDED_MERGE_SECONDS": "0"}) as cluster:
+        yield cluster.create_client()
+
+
+def test_a_large_selection_takes_several_certified_versions(deferring_client):
+    client, rng, name = deferring_client, np.random.default_rng(0), "large-retraction"
     client.create_part_type(name, 2, 200)
     vectors = (
         rng.random((8, 100_000, 2), np.float32) + np.arange(8, dtype=np.float32)[:, None, None]
@@ -106,18 +123,84 @@ def test_one_call_records_published_and_unpublished_contributions_once(
     assert client.get_manifest(name, client.wait_until_retracted(name, ids)).row_count == 0
 
 
-async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nodes, monkeypatch):
+async def retract_beyond_budget(node, monkeypatch, unbounded_seconds):
+    """Retract two published contributions, of which the budget has room for one."""
+
     async def estimate_retractions(_, rows):
         return [10] * len(rows)
 
     monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
     monkeypatch.setattr(publication.Publication, "_estimate_retractions", estimate_retractions)
-    node = nodes[0]
+    monkeypatch.setenv("REFBANK_UNBOUNDED_MERGE_SECONDS", str(unbounded_seconds))
     receipts = [await node.submit_rows(seed) for seed in (1, 2)]
     await node.publish_version()
     await node.submit_rows(3)
     for receipt in receipts:
         await node.retract_contribution(receipt)
+    return receipts
+
+
+def list_retracted_versions(node):
+    return node.archive.store.history.get_table()["retracted_version"].tolist()
+
+
+async def test_the_next_version_applies_all_retractions_if_it_finishes_in_time(nodes, monkeypatch):
+    await retract_beyond_budget(nodes[0], monkeypatch, 900)
+    await nodes[0].publish_version()
+    assert list_retracted_versions(nodes[0]) == [2, 2, 0]
+    assert await nodes[0].read_record(keys.PENDING + "p") is None
+
+
+async def publish_after_failed_attempt(node, monkeypatch, failure):
+    await retract_beyond_budget(node, monkeypatch, 900 if failure == "error" else 1)
+    build_draft = publication.Publication._build_draft
+
+    async def build_small_draft(self, new, **options):
+        if len(new.retractions) > 1:
+            if failure == "error":
+                raise MemoryError
+            await asyncio.Event().wait()
+        return await build_draft(self, new, **options)
+
+    monkeypatch.setattr(publication.Publication, "_build_draft", build_small_draft)
+    await node.publish_version()
+
+
+@pytest.mark.parametrize("failure", ["timeout", "error"])
+async def test_uploads_are_published_if_applying_all_retractions_fails(nodes, monkeypatch, failure):
+    await publish_after_failed_attempt(nodes[0], monkeypatch, failure)
+    assert list_retracted_versions(nodes[0]) == [0, 2, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="retractions that take over 150 s span several versions")
+async def test_the_next_version_applies_a_slow_bulk_retraction(nodes, monkeypatch):
+    await publish_after_failed_attempt(nodes[0], monkeypatch, "timeout")
+    assert list_retracted_versions(nodes[0]) == [2, 2, 0]
+
+
+async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, monkeypatch):
+    receipts = await retract_beyond_budget(nodes[0], monkeypatch, 0)
+    await nodes[1].retract_contribution(receipts[0])
+    await nodes[0].publish_version()
+    assert list_retracted_versions(nodes[0]) == [2, 0, 0]
+    await nodes[0].publish_version()
+    assert (await nodes[0].coordinator.transact(reads=[keys.TAILS])).records == {}
+
+
+async def test_a_withdrawal_is_recorded_while_the_retraction_is_pending(nodes, monkeypatch):
+    node = nodes[0]
+    contribution_id = (await retract_beyond_budget(node, monkeypatch, 0))[0].contribution_id
+    selection = RowSelection(contribution_id=contribution_id, row_indices=(2,))
+    await Withdrawals(node.archive, node.ingest).withdraw_rows(
+        WithdrawalRequest(reason="a scratch", contributions=(selection,)),
+        SimpleNamespace(role="admin", subject="a"),
+    )
+    (withdrawal,) = (await node.ingest.read_contribution(contribution_id)).withdrawals
+    assert withdrawal.row_indices == (2,)
+
+
+async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nodes, monkeypatch):
+    receipts = await retract_beyond_budget(node := nodes[0], monkeypatch, 0)
     await node.publish_version()
     records = (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records
     retraction_keys = [keys.format_retraction_key("p", r.contribution_id) for r in receipts]

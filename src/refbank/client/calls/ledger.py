@@ -257,7 +257,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
     ) -> int:
         """Return the first version without the vectors of one or many retracted contributions.
 
-        Many retractions take several versions, which apply the newest contributions first. Pass
+        Many retractions can take several versions, which apply the newest contributions first. Pass
         their IDs in ledger order; `timeout_seconds` then applies to each. `on_progress` gets the
         finished count and the total, on the client's thread, so it must not call the client.
         """

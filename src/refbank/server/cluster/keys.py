@@ -63,6 +63,11 @@ def format_retraction_key(part_type: str, contribution_id: str) -> str:
     return f"{format_entry_prefix(part_type)}retraction/{contribution_id}"
 
 
+def format_priority_key(part_type: str, contribution_id: str) -> str:
+    """Return the key that marks a pending retraction as repeated by a single request."""
+    return f"{format_tail_prefix(part_type)}priorities/{contribution_id}"
+
+
 def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None) -> str:
     prefix = f"{format_entry_prefix(part_type)}withdrawal/"
     return prefix if contribution_id is None else f"{prefix}{contribution_id}/"

@@ -387,8 +387,9 @@ class Ingest:
     async def retract_contribution(
         self, retraction: Retraction
     ) -> ContributionRecord | UnmatchedRetraction:
-        """Record `retraction`. If the contribution already has one, that one stands."""
+        """Record `retraction`. An earlier one stands, and gets priority if it is pending."""
         key = keys.format_retraction_key(self._name, retraction.contribution_id)
+        priority_key = keys.format_priority_key(self._name, retraction.contribution_id)
         while True:
             try:
                 record, snapshot = await self._read_record(retraction.contribution_id)
@@ -400,8 +401,12 @@ class Ingest:
                 continue
             if record.retraction is not None:
                 await self.replicate_tail_entry(snapshot, key)
-                return record
-            if await self.append_to_tail(snapshot, {key: msgspec.json.encode(retraction)}):
+                # The entry is not rewritten: a running merge relies on the order of the tail.
+                if record.retracted_version or await self.append_to_tail(
+                    snapshot, {}, overwrites={priority_key: b"1"}
+                ):
+                    return record
+            elif await self.append_to_tail(snapshot, {key: msgspec.json.encode(retraction)}):
                 await self._archive.replicate_entries([retraction])
                 logger.info("recorded a retraction", extra={"fields": retraction})
                 return msgspec.structs.replace(record, retraction=retraction)

@@ -151,7 +151,7 @@ class Withdrawals:
                 f"station {credential.subject!r} may withdraw only its own rows, not those of "
                 f"station_id={station_id!r}"
             )
-        if record is not None and record.retraction is not None:
+        if record is not None and record.retracted_version is not None:
             plan.result.contribution_ids.append(contribution_id)
             return
         if not (indices := await self._select_rows(selection, request.approval, blob, row_count)):

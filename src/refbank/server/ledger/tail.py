@@ -39,6 +39,12 @@ def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
     ]
 
 
+def decode_priorities(records: Mapping[str, Record], part_type: str) -> dict[str, int]:
+    """Return the revision of each priority key, by contribution ID."""
+    prefix = keys.format_priority_key(part_type, "")
+    return {k.removeprefix(prefix): r.revision for k, r in records.items() if k.startswith(prefix)}
+
+
 @dataclass(frozen=True)
 class Tail:
     """Entries in order of acknowledgement. A tail only grows until the next commit."""

@@ -6,6 +6,7 @@ import asyncio
 import functools
 import itertools
 import logging
+import os
 import time
 from collections import defaultdict
 from dataclasses import dataclass, replace
@@ -23,12 +24,17 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.rollbacks import refuse_after_rollback
-from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.tail import Tail, decode_priorities
 from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.progress import create_progress, create_tree_progress
-from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
+from refbank.server.merging.retraction_budget import (
+    INITIAL_BUDGET,
+    UNBOUNDED_MERGE_SECONDS,
+    UNBOUNDED_MERGE_SECONDS_VARIABLE,
+    RetractionBudget,
+)
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
@@ -62,6 +68,8 @@ class Publication:
         self._version = 0  # the number that it publishes
         self._merged = Tail()  # with the retractions that `_budget` has deferred
         self._budget = RetractionBudget(INITIAL_BUDGET)
+        self._priorities: dict[str, int] = {}
+        self._unbounded_until = 0.0  # Until then, a round ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
         self.is_committing, self.merge_progress = False, MergeProgress()
@@ -89,6 +97,7 @@ class Publication:
                 keys.ROLLBACKS + self._name,
                 keys.DISK_RESETS,
                 keys.format_entry_prefix(self._name),
+                keys.format_priority_key(self._name, ""),
             ],
         )
         if not result.succeeded:
@@ -106,6 +115,9 @@ class Publication:
         first_version = max(decode_first_version(snapshot.records), self._part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
+        if not (self._head and self._head.deferred_retraction_count):
+            seconds = os.environ.get(UNBOUNDED_MERGE_SECONDS_VARIABLE, UNBOUNDED_MERGE_SECONDS)
+            self._unbounded_until = started_at + float(seconds)
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         self.compaction = self._archive.compaction.get_stored(self._draft)
@@ -113,6 +125,7 @@ class Publication:
         while True:
             # The commit is conditional on `snapshot`, whereas the catalog may lack a new capacity.
             self._part_type = decode_part_type(snapshot.records, self._name) or self._part_type
+            self._priorities = decode_priorities(snapshot.records, self._name)
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
             draft = await self._run_round(Tail.decode(snapshot.records, self._name), progress)
             if draft is None:
@@ -179,9 +192,8 @@ class Publication:
     async def _merge_tail(self, tail: Tail) -> Manifest:
         new = tail.subtract(self._merged)
         await self._archive.fetcher.fetch_blobs(new.list_blobs())
-        budget = replace(self._budget)  # A cancelled or failed round spends nothing.
         try:
-            draft = await self._build_draft(await self._limit_tail(new, budget), recompute=False)
+            draft, budget = await self._build_bounded_draft(new)
         except MissingBlobError as error:
             if self.compaction is not None and error.digest in self.compaction.list_blobs():
                 self._archive.compaction.discard_compaction(self.compaction)
@@ -207,15 +219,31 @@ class Publication:
         )
         return costs
 
+    async def _build_bounded_draft(self, new: Tail) -> tuple[Manifest, RetractionBudget]:
+        """Apply all retractions if that finishes in time, and otherwise those within the budget."""
+        budget = replace(self._budget)  # A cancelled or failed round spends nothing.
+        limited = await self._limit_tail(new, budget)
+        if budget.deferred and (seconds := self._unbounded_until - time.monotonic()) > 0:
+            try:
+                async with asyncio.timeout(seconds):
+                    return await self._build_draft(new, recompute=False), self._budget
+            except MissingBlobError:
+                raise
+            except Exception as error:  # A smaller merge may also fit in memory or on the disk.
+                self._unbounded_until = 0.0
+                logger.warning("deferring retractions of part_type=%s: %r", self._name, error)
+        return await self._build_draft(limited, recompute=False), budget
+
     async def _limit_tail(self, new: Tail, budget: RetractionBudget) -> Tail:
-        """Return `new` with only the retractions that this version applies."""
-        if self._draft is None or not new.retractions:
+        """Return `new` with the retractions that `budget` selects."""
+        if self._draft is None or not (new.retractions or budget.deferred):
             return new
         retractions = await budget.select_retractions(
             self._archive.store.history,
             new.retractions,
             self._draft.vector_count,
             self._estimate_retractions,
+            self._priorities,
         )
         return replace(new, retractions=tuple(retractions))
 

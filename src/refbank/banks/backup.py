@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import shutil
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -17,7 +18,7 @@ from refbank.protocol.ledger import Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
-from refbank.storage.blobs import BlobStore
+from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
 from refbank.system.files import lock_directory, read_checked_file, write_checked_file
 
@@ -124,3 +125,54 @@ def iterate_permanent_blobs(
         entries = read_ledger_chunk(blobs, manifest.ledger).entries
         yield from select_blobs([entry.contribution.blob for entry in entries])
         digest = manifest.previous_digest
+
+
+def list_entry_blobs(
+    directory: Path, entry: BackupEntry, *, verify: bool = False
+) -> tuple[list[str], list[str]]:
+    """Return the entry's permanent blobs, and the recomputable ones that the backup holds.
+
+    Raises InvalidInputError if a permanent blob is missing or, with `verify`, corrupt.
+    """
+    if entry.digest is None:
+        return [], []
+    blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
+    try:
+        permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
+        is_packed = blobs.packs.read_index().find_packed(encode_digests(permanent))
+        for digest in permanent if verify else itertools.compress(permanent, ~is_packed):
+            if digest not in blobs or (verify and not blobs.verify(digest)):
+                raise MissingBlobError(digest)
+    except MissingBlobError as error:
+        raise InvalidInputError(
+            f"blob {error.digest} in {blobs.directory} is missing or corrupt"
+        ) from error
+    recomputable = read_manifest(blobs, entry.digest).list_recomputable_blobs()
+    return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
+
+
+def prune_deleted_entries(
+    directory: Path, index: BackupIndex | None, tombstones: tuple[Tombstone, ...]
+) -> None:
+    """Delete the copies of the part types that have `tombstones`. `index` stays restorable.
+
+    Copies that only `--undelete` needs go first, since a full disk may not fit the new index.
+    """
+    paths = {t.part_type_id: get_backup_path(directory, t.name, t.part_type_id) for t in tombstones}
+    entries = {entry.part_type.part_type_id: entry for entry in index.entries} if index else {}
+
+    def delete_copies(part_type_ids: Iterable[str]) -> None:
+        for path in filter(Path.exists, (paths[key] for key in part_type_ids)):
+            shutil.rmtree(path)
+
+    delete_copies(paths.keys() - entries.keys())
+    if index is not None:
+        kept = [e for e in index.deleted_entries if e.part_type.part_type_id not in paths]
+        pruned = msgspec.structs.replace(
+            index,
+            entries=tuple(entry for key, entry in entries.items() if key not in paths),
+            tombstones=tuple({t.part_type_id: t for t in index.tombstones + tombstones}.values()),
+            deleted_entries=tuple(kept),
+        )
+        write_backup_index(directory, pruned)
+    delete_copies(paths)

@@ -2,10 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
 import io
-import os
-import stat
 import zipfile
 import zlib
 from collections.abc import Collection, Sequence
@@ -22,7 +19,7 @@ from refbank.cli.foreign_formats import describe_archive, describe_file
 from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.npy import decode_array
-from refbank.system.files import check_suffix
+from refbank.system.files import check_suffix, open_private_file
 from refbank.vectors import Vectors, convert_to_rows
 
 ArrayOption = Annotated[
@@ -138,8 +135,5 @@ def check_array_paths(output_paths: Sequence[Path | None], input_path: Path | No
 
 def write_array(path: Path, array: NDArray[Any]) -> None:
     """Write exactly to `path`, for its owner alone. `np.save` would append a suffix."""
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.
-            with contextlib.suppress(PermissionError):  # FAT and some network shares have none.
-                path.chmod(0o600)
+    with open_private_file(path) as file:
         np.save(file, array, allow_pickle=False)

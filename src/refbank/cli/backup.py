@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -16,10 +15,11 @@ from refbank.banks.backup import (
     INDEX_NAME,
     BackupEntry,
     BackupIndex,
-    get_backup_path,
     iterate_permanent_blobs,
+    list_entry_blobs,
     lock_backup,
     open_backup_blobs,
+    prune_deleted_entries,
     read_backup_index,
     write_backup_index,
 )
@@ -34,7 +34,7 @@ from refbank.cli.downloads import download_missing_blob
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, print_json, print_table
 from refbank.client.sync_client import Client
-from refbank.errors import ConflictError, NotFoundError, UnavailableError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.identity import (
     classify_cluster,
@@ -157,6 +157,21 @@ def _compact_backup(client: Client, copied: _CopiedVersion) -> None:
                 download_missing_blob(client, head.part_type, blobs, error.digest)
 
 
+def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
+    """The cluster no longer has these part types, so their copies cannot be repaired."""
+    failures = []
+    for entry in index.deleted_entries:
+        try:
+            list_entry_blobs(directory, entry, verify=True)
+        except InvalidInputError as error:
+            failures.append(f"part_type_id={entry.part_type.part_type_id!r} ({error})")
+    if failures:
+        raise InvalidInputError(
+            "the current part types are backed up, but `refbank restore --undelete` cannot restore "
+            f"{', '.join(failures)}; copy the blob from another backup, or pass --prune-deleted"
+        )
+
+
 def run_backup_command(
     directory: BackupArgument,
     verify: Annotated[
@@ -188,9 +203,11 @@ def run_backup_command(
                     f"{directory} holds version={entry.version} of part_type="
                     f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
                 )
+        if prune_deleted:  # Before the copying, which may need the space.
+            prune_deleted_entries(directory, stored, tombstones)
         credentials = tuple(client.list_credentials())
         created_at, entries, copies = time.time(), [], []
-        for part_type in client.list_part_types():
+        for part_type in client.list_part_types(from_quorum=True):
             if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
                 raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
             version, digest = 0, None
@@ -230,11 +247,8 @@ def run_backup_command(
         write_backup_index(directory, index)
         for copied in copies:
             _compact_backup(client, copied)
-        for tombstone in tombstones if prune_deleted else ():
-            if (
-                path := get_backup_path(directory, tombstone.name, tombstone.part_type_id)
-            ).exists():
-                shutil.rmtree(path)
+        if verify:
+            _verify_deleted_entries(directory, index)
     for entry in index.deleted_entries:
         print(
             f"note: the backup keeps the deleted part_type_id={entry.part_type.part_type_id!r} for "

@@ -13,6 +13,7 @@ from refbank.cli.output import print_json, print_records
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import UNLISTED_SUBJECT
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
 from refbank.system.files import create_directory, write_file_atomically
@@ -122,6 +123,8 @@ def revoke_credential(
     """Revoke a credential for good."""
     with open_client(config) as client:
         credential = client.revoke_credential(credential_id)
+    if credential.subject == UNLISTED_SUBJECT:
+        typer.echo(f"Note: credential_id={credential_id!r} was not listed; check the ID.", err=True)
     if as_json:
         print_json(credential)
     else:

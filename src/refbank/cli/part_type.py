@@ -214,7 +214,7 @@ def configure_part_type(
 ) -> None:
     """Change where the shards are loaded. Settings that are not given stay as they are."""
     with open_client(config) as client:
-        part_type = client.get_part_type(name)
+        part_type = client.get_part_type(name, from_quorum=True)
         known_sites = {node.member.site for node in client.get_status().nodes}
         if unknown_sites := set(add_site or ()) - known_sites:
             raise InvalidInputError(
@@ -239,7 +239,7 @@ def pin_version(
     """Keep a version loaded, so that scoring on it stays fast."""
     with open_client(config) as client:
         client.get_manifest(name, version)
-        part_type = client.get_part_type(name)
+        part_type = client.get_part_type(name, from_quorum=True)
         versions = tuple(sorted({*part_type.settings.pinned_versions, version}))
         _print_part_type(_update_settings(client, part_type, pinned_versions=versions), as_json)
 
@@ -253,6 +253,6 @@ def unpin_version(
 ) -> None:
     """Let the nodes unload a pinned version. It can still be scored on and exported."""
     with open_client(config) as client:
-        part_type = client.get_part_type(name)
+        part_type = client.get_part_type(name, from_quorum=True)
         versions = tuple(v for v in part_type.settings.pinned_versions if v != version)
         _print_part_type(_update_settings(client, part_type, pinned_versions=versions), as_json)

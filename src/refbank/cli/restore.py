@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import itertools
-import re
 import sys
 import time
 from collections.abc import AsyncIterator, Sequence
@@ -18,12 +16,11 @@ import typer
 from refbank.banks.backup import (
     BackupEntry,
     BackupIndex,
-    iterate_permanent_blobs,
+    list_entry_blobs,
     open_backup_blobs,
     read_backup_index,
     undelete_entries,
 )
-from refbank.banks.store import read_manifest
 from refbank.cli.backup import (
     BackupArgument,
     find_manifest,
@@ -39,32 +36,14 @@ from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
+from refbank.protocol.credentials import create_unlisted_credential, read_claims, read_public_key
+from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import Credential, Tombstone
-from refbank.storage.blobs import BlobStore, MissingBlobError
-from refbank.storage.packs import encode_digests
+from refbank.storage.blobs import BlobStore
 
 _CONCURRENT_UPLOAD_COUNT = 4
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 0.5
-
-
-def _list_blobs(directory: Path, entry: BackupEntry) -> tuple[list[str], list[str]]:
-    """Return the entry's permanent blobs, and the recomputable ones that the backup holds."""
-    if entry.digest is None:
-        return [], []
-    blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
-    try:
-        permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
-        is_packed = blobs.packs.read_index().find_packed(encode_digests(permanent))
-        for digest in itertools.compress(permanent, ~is_packed):
-            if digest not in blobs:
-                raise MissingBlobError(digest)
-    except MissingBlobError as error:
-        raise InvalidInputError(
-            f"blob {error.digest} in {blobs.directory} is missing or corrupt"
-        ) from error
-    recomputable = read_manifest(blobs, entry.digest).list_recomputable_blobs()
-    return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
 
 
 async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> None:
@@ -78,7 +57,7 @@ async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> 
 
 
 async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
-    name, (permanent, recomputable) = entry.part_type.name, _list_blobs(directory, entry)
+    name, (permanent, recomputable) = entry.part_type.name, list_entry_blobs(directory, entry)
     blobs = open_backup_blobs(directory, name, entry.part_type.part_type_id)
     await _upload_packs(restore, name, blobs)
     missing = await restore.find_missing_blobs(name, permanent + recomputable)
@@ -162,14 +141,26 @@ def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
     return msgspec.structs.replace(entry, version=head.version, digest=head.digest)
 
 
+def _has_old_keys(index: BackupIndex, identity: ClusterIdentity, config: Path) -> bool:
+    """Return whether the cluster provably accepts tokens of the backup's cluster or its ancestors.
+
+    Different authority digests prove nothing: they also depend on the file's line endings.
+    """
+    if read_public_key(read_config_file(config, ClientConfig).token) in index.receipt_keys:
+        return True
+    old_digests = {index.authority_digest, *(a.authority_digest for a in index.list_lineage())}
+    return bool(old_digests & {identity.authority_digest, read_authority_digest(config)} - {None})
+
+
 def _select_credentials(
-    index: BackupIndex, config: Path, keep_credentials: bool, revoked_ids: Sequence[str]
+    index: BackupIndex,
+    identity: ClusterIdentity,
+    config: Path,
+    keep_credentials: bool,
+    revoked_ids: Sequence[str],
 ) -> list[Credential]:
-    """Return the credentials to record. Old tokens are valid only under the same keys."""
-    digests = {index.authority_digest, read_authority_digest(config)}
-    if len(digests - {None}) > 1:
-        return []
-    if None not in digests and not keep_credentials:
+    """Return the credentials to record: every revoked one, and with `keep_credentials` all."""
+    if _has_old_keys(index, identity, config) and not keep_credentials:
         raise ConflictError(
             "this cluster has the old cluster's keys, so it accepts tokens that were revoked after "
             f"the backup of {format_time(index.created_at)}; restore into a newly initialized "
@@ -177,12 +168,15 @@ def _select_credentials(
         )
     credentials = {credential.credential_id: credential for credential in index.credentials}
     for credential_id in revoked_ids:
-        if not re.fullmatch("[0-9a-f]{16}", credential_id):
-            raise InvalidInputError(f"--revoke={credential_id!r}; expected 16 hexadecimal digits")
-        unlisted = Credential(credential_id=credential_id, role="station", subject="unknown")
-        credential = credentials.get(credential_id, unlisted)
+        credential = credentials.get(credential_id) or create_unlisted_credential(credential_id)
         credentials[credential_id] = msgspec.structs.replace(credential, revoked=True)
-    return list(credentials.values())
+    own_id = read_claims(read_config_file(config, ClientConfig).token).credential_id
+    if own_id in credentials and credentials[own_id].revoked:
+        raise ConflictError(
+            f"the restore would revoke its own credential_id={own_id!r}; pass the --config of "
+            "another administrator, or issue one with `refbank credential create --role admin`"
+        )
+    return [c for c in credentials.values() if c.revoked or keep_credentials]
 
 
 def run_restore_command(
@@ -208,10 +202,11 @@ def run_restore_command(
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
     index = undelete_entries(read_backup_index(directory), undelete or (), skip or ())
     with open_client(config) as client:
-        if index.cluster and index.cluster.cluster_id == client.fetch_cluster_identity().cluster_id:
+        identity = client.fetch_cluster_identity()
+        if index.cluster and index.cluster.cluster_id == identity.cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")
         remaining = {entry.part_type.name: entry for entry in index.entries}
-        for name in (part_type.name for part_type in client.list_part_types()):
+        for name in (part_type.name for part_type in client.list_part_types(from_quorum=True)):
             if name in remaining and find_manifest(client, name) is None:
                 continue
             entry = remaining.pop(name, None)
@@ -223,10 +218,12 @@ def run_restore_command(
             ):
                 raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         for entry in remaining.values():
-            _list_blobs(directory, entry)  # refuses an incomplete backup before any change
+            list_entry_blobs(directory, entry)  # refuses an incomplete backup before any change
         settings = read_config_file(config, ClientConfig)
         if remaining or revoke or not index.entries:
-            credentials = _select_credentials(index, config, keep_credentials, revoke or ())
+            credentials = _select_credentials(
+                index, identity, config, keep_credentials, revoke or ()
+            )
             run_coroutine(
                 _restore_entries(
                     client,

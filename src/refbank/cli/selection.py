@@ -47,7 +47,9 @@ def parse_selection(station_pattern: str | None, since: str | None, until: str |
 
 
 def list_part_type_names(client: Client, part_type: str | None) -> list[str]:
-    return [item.name for item in client.list_part_types()] if part_type is None else [part_type]
+    if part_type is not None:
+        return [part_type]
+    return [item.name for item in client.list_part_types(from_quorum=True)]
 
 
 def confirm_action(action: str) -> None:

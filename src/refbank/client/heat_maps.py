@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from PIL import Image
 
 from refbank.errors import InvalidInputError
-from refbank.system.files import check_suffix
+from refbank.system.files import check_suffix, open_private_file
 from refbank.vectors import convert_to_array
 
 _TARGET_SIZE_PIXELS = 512
@@ -50,4 +50,5 @@ def write_heat_map(
     scale = max(1, _TARGET_SIZE_PIXELS // max(grid_shape))
     image = Image.fromarray(pixels.round().astype(np.uint8))
     size = (image.width * scale, image.height * scale)
-    image.resize(size, Image.Resampling.NEAREST).save(path, format="PNG")
+    with open_private_file(Path(path)) as file:
+        image.resize(size, Image.Resampling.NEAREST).save(file, format="PNG")

@@ -23,6 +23,18 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return f"ClientConfig(endpoints={self.endpoints!r}, site={self.site!r})"
 
 
+def read_text_file(path: Path) -> str:
+    """Return the content of a UTF-8 file, without a BOM and with LF line endings."""
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError as error:
+        is_utf16 = error.object.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        raise InvalidInputError(
+            f"the configuration file {path} is {'UTF-16' if is_utf16 else 'in another encoding'}; "
+            f"save it as UTF-8 ({error})"
+        ) from error
+
+
 def read_config_file(path: Path, config_type: type[T]) -> T:
     """Parse the UTF-8 TOML file at `path`, resolving relative paths against its directory."""
 
@@ -32,13 +44,6 @@ def read_config_file(path: Path, config_type: type[T]) -> T:
         return path.absolute().parent / Path(value).expanduser()
 
     try:
-        text = path.read_text(encoding="utf-8-sig")
-        return msgspec.toml.decode(text, type=config_type, dec_hook=resolve_path)
-    except UnicodeDecodeError as error:
-        is_utf16 = error.object.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        raise InvalidInputError(
-            f"the configuration file {path} is {'UTF-16' if is_utf16 else 'in another encoding'}; "
-            f"save it as UTF-8 ({error})"
-        ) from error
+        return msgspec.toml.decode(read_text_file(path), type=config_type, dec_hook=resolve_path)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read the configuration file {path}: {error}") from error

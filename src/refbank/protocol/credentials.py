@@ -12,18 +12,20 @@ from __future__ import annotations
 
 import base64
 import hmac
+import re
 import secrets
 from collections.abc import Collection
 
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import AuthenticationError
+from refbank.errors import AuthenticationError, InvalidInputError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, IssuedCredential, Role
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 _FORMAT, _LEGACY_FORMAT = "rb2", "rb1"
+UNLISTED_SUBJECT = "unknown"
 INVALID_TOKEN_MESSAGE = "the bearer token is missing or was not issued by this cluster"
 
 
@@ -75,6 +77,15 @@ def create_credential(
         part_types=part_types,
         may_replicate=may_replicate,
     )
+
+
+def create_unlisted_credential(credential_id: str) -> Credential:
+    """Return the record that stands for a credential of which only the ID is known."""
+    if not re.fullmatch("[0-9a-f]{16}", credential_id):
+        raise InvalidInputError(
+            f"credential_id={credential_id!r:.80} is not listed; expected 16 hexadecimal digits"
+        )
+    return Credential(credential_id=credential_id, role="station", subject=UNLISTED_SUBJECT)
 
 
 def compute_token_digest(text: str) -> str:

@@ -13,6 +13,7 @@ from blake3 import blake3
 from refbank.errors import AuthenticationError, InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol import credentials, node_tokens
+from refbank.protocol.config_files import read_text_file
 from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
 from refbank.protocol.messages import Credential
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
@@ -58,7 +59,8 @@ def derive_scorer_credential(public_key: str, node_id: str) -> Credential:
 
 
 def read_node_secrets(path: Path) -> NodeSecrets:
-    if not (text := path.read_text().strip()):  # With an empty secret, anyone could sign a token.
+    text = read_text_file(path).strip()
+    if not text:  # With an empty secret, anyone could sign a token.
         raise InvalidInputError(f"secret_file={path} is empty")
     if not text.startswith("{"):
         return NodeSecrets(
@@ -145,8 +147,9 @@ class Keyring:
         self, token: str, headers: Mapping[str, str], own_urls: Collection[str]
     ) -> Caller:
         """`token` is the one in Authorization. The caller checks the revocation list."""
-        if not self.trusts_every_node:
-            token = headers.get(NODE_TOKEN_HEADER, token)
+        node_token = headers.get(NODE_TOKEN_HEADER, "")
+        if not self.trusts_every_node and node_tokens.is_addressed_token(node_token):
+            token = node_token
         caller = self._verify_cached(token.strip())
         if caller.audience is not None and caller.audience.url not in own_urls:
             raise AuthenticationError(

@@ -6,11 +6,13 @@ import contextlib
 import errno
 import os
 import sqlite3
+import stat
 import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from blake3 import blake3
 
@@ -173,6 +175,25 @@ def write_file_atomically(path: Path, data: bytes) -> None:
         file.commit(path)
     finally:
         file.discard()
+
+
+@contextlib.contextmanager
+def open_private_file(path: Path) -> Iterator[BinaryIO]:
+    """Open an output `path`, which may be a pipe or a device, for its owner alone."""
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.
+            with contextlib.suppress(PermissionError):  # FAT and some network shares have none.
+                path.chmod(0o600)
+        yield file
+
+
+def check_file_owner(path: Path) -> None:
+    """Refuse another user than the owner of `path`, who could not read this process's files."""
+    if not _IS_WINDOWS and path.exists() and (user_id := path.stat().st_uid) != os.geteuid():
+        raise ConflictError(
+            f"{path} belongs to uid={user_id}, but this process has uid={os.geteuid()}; run the "
+            "command as that user, such as with `runuser -u refbank --`"
+        )
 
 
 def write_checked_file(path: Path, content: bytes) -> None:

@@ -83,8 +83,12 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         query = {"part_type_id": part_type_id, "from_quorum": "true" if from_quorum else None}
         return await self._request("GET", format_path(name), PartType, timeout_seconds, query=query)
 
-    async def list_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[PartType]:
-        return await self._request("GET", "/v1/part-types", list[PartType], timeout_seconds)
+    async def list_part_types(
+        self, *, from_quorum: bool = False, timeout_seconds: float = TIMEOUT
+    ) -> list[PartType]:
+        """Without `from_quorum`, the answering node may lack a recent change."""
+        path, query = "/v1/part-types", {"from_quorum": "true" if from_quorum else None}
+        return await self._request("GET", path, list[PartType], timeout_seconds, query=query)
 
     async def configure_part_type(
         self,

@@ -66,6 +66,8 @@ class AdministrationApi:
     async def create_credential(self, request: web.Request) -> web.Response:
         message = await read_message(request, CredentialRequest)
         keyring = self._node.keyring
+        if message.role == "admin":
+            await administration.record_administrator(self._coordinator, request[CREDENTIAL_KEY])
         issued = await administration.create_credential(self._coordinator, keyring, message)
         return create_json_response(issued)
 

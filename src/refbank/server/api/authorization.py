@@ -21,7 +21,7 @@ from refbank.server.problems import list_problems
 # data. Every other such path refuses a credential that is limited to part types.
 _FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
-# With that report, all that a scoring token may call.
+# With a station's own report, all that a scoring token may call.
 _SCORING_PATHS = frozenset(
     {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
 )
@@ -61,10 +61,17 @@ def check_audience(caller: Caller, own: Member, path: str) -> None:
         )
 
 
+def may_send_report(caller: Caller) -> bool:
+    """An administrator reports under any station ID, so it needs its whole token."""
+    role = caller.credential.role
+    return role == "station" or (role == "admin" and not caller.is_scoring_token)
+
+
 def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) -> None:
     """`part_type` is the one in the request's path."""
     credential = caller.credential
-    if caller.is_scoring_token and endpoint.path not in {*_SCORING_PATHS, RELAYED_REPORT_PATH}:
+    is_own_report = endpoint.path == RELAYED_REPORT_PATH and may_send_report(caller)
+    if caller.is_scoring_token and endpoint.path not in _SCORING_PATHS and not is_own_report:
         raise AuthenticationError(
             f"the token lacks its last part, so it may not call {endpoint.method} {endpoint.path}"
         )

@@ -224,7 +224,7 @@ class ContributionApi:
 
     async def list_stations(self, request: web.Request) -> web.Response:
         archive, _ = await self._open_ledger(request)
-        await archive.catch_up(self._node.catalog.heads.get(archive.name))
+        await archive.read_head()
         return create_json_response(
             await archive.fetcher.read_locally(archive.store.history.list_stations)
         )

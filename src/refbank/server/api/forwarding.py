@@ -6,8 +6,9 @@ from collections.abc import Sequence
 
 from aiohttp import web
 
-from refbank.errors import UnavailableError
+from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.call_options import PRIORITY_HEADER, TIMEOUT_HEADER
+from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
 from refbank.protocol.messages import Member
 from refbank.protocol.reviews import BATCH_IDS_HEADER
 from refbank.protocol.transport import NodeUnreachableError
@@ -22,6 +23,8 @@ async def forward_request(
     node: Node, request: web.Request, members: Sequence[Member], body: memoryview
 ) -> web.Response:
     """Return the answer of the first of `members` that is reachable."""
+    if "Authorization" not in request.headers:  # The transport would add this node's token.
+        raise AuthenticationError(INVALID_TOKEN_MESSAGE)
     request_headers = {n: request.headers[n] for n in _COPIED_HEADERS if n in request.headers}
 
     async def send_request(member: Member) -> web.Response:

@@ -33,8 +33,11 @@ class CreationQuery(RestoreQuery, frozen=True):
     restored_id: str | None = None
 
 
-class LookupQuery(msgspec.Struct, frozen=True):
+class QuorumQuery(msgspec.Struct, frozen=True):
     from_quorum: bool = False
+
+
+class LookupQuery(QuorumQuery, frozen=True):
     part_type_id: str | None = None
 
 
@@ -64,6 +67,8 @@ class PartTypeApi:
         ]
 
     async def list_part_types(self, request: web.Request) -> web.Response:
+        if parse_parameters(request.query, QuorumQuery).from_quorum:
+            await self._coordinator.refresh_catalog()
         by_name, credential = self._node.catalog.part_types, request[CREDENTIAL_KEY]
         names = [name for name in sorted(by_name) if may_access_part_type(credential, name)]
         return create_json_response([by_name[name] for name in names])

@@ -94,7 +94,7 @@ class VersionApi:
     async def list_manifests(self, request: web.Request) -> web.Response:
         limit = parse_parameters(request.query, ListQuery).limit
         archive = await self._open_archive(request)
-        await archive.catch_up(self._node.catalog.heads.get(archive.name))
+        await archive.read_head()
         store = archive.store
         manifests = await archive.fetcher.read_locally(
             lambda: [store.read_manifest(d) for d in store.history.list_manifest_digests(limit)]

@@ -45,11 +45,8 @@ class WithdrawalApi:
         return archive, Withdrawals(archive, self._node.create_ingest(archive))
 
     async def _find_record(self, archive: Archive, vector_id: int) -> ContributionRecord:
-        history = archive.store.history
-        await archive.catch_up(self._node.catalog.heads.get(archive.name))
-        if (record := await archive.fetcher.read_locally(history.trace_vector, vector_id)) is None:
-            await archive.read_head()
-            record = await archive.fetcher.read_locally(history.trace_vector, vector_id)
+        await archive.read_head()
+        record = await archive.fetcher.read_locally(archive.store.history.trace_vector, vector_id)
         if record is None:
             raise NotFoundError(f"part_type={archive.name!r} has no vector_id={vector_id}")
         return record
@@ -58,6 +55,9 @@ class WithdrawalApi:
         vector_id = parse_parameters(request.match_info, VectorPath).vector_id
         archive, withdrawals = await self._open_ledger(request)
         record = await self._find_record(archive, vector_id)
+        # The tail may have a retraction or withdrawals that no version lists yet.
+        ingest = self._node.create_ingest(archive)
+        record = await ingest.read_contribution(record.receipt.contribution_id)
         return create_json_response(await withdrawals.trace_row(record, vector_id))
 
     async def find_approval(self, request: web.Request) -> web.Response:

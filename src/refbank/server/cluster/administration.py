@@ -62,15 +62,30 @@ async def list_credentials(coordinator: Coordinator) -> list[Credential]:
     return [msgspec.json.decode(record.value, type=Credential) for record in ordered]
 
 
+async def record_administrator(coordinator: Coordinator, caller: Credential) -> None:
+    """List an administrator whose token was signed offline, so that others can revoke it."""
+    key = keys.CREDENTIALS + caller.credential_id
+    await coordinator.transact(conditions={key: 0}, puts={key: msgspec.json.encode(caller)})
+
+
+async def _may_have_lost_records(coordinator: Coordinator) -> bool:
+    """Return whether a restore or a recovery may have dropped credentials or members."""
+    return keys.FIRST_VERSION in (await coordinator.transact(reads=[keys.FIRST_VERSION])).records
+
+
 async def revoke_credential(
     coordinator: Coordinator, credential_id: str, caller: Credential
 ) -> Credential:
-    """Revoke an issued credential, or the caller's own, which may be the initial one."""
+    """Revoke a listed credential, the caller's own, or any ID if the list may be incomplete."""
     key = keys.CREDENTIALS + validate_name(credential_id, "credential_id")
-    record = (await coordinator.transact(reads=[key])).records.get(key)
-    if record is None and credential_id != caller.credential_id:
+    if record := (await coordinator.transact(reads=[key])).records.get(key):
+        credential = msgspec.json.decode(record.value, type=Credential)
+    elif credential_id == caller.credential_id:
+        credential = caller
+    elif await _may_have_lost_records(coordinator):
+        credential = credentials.create_unlisted_credential(credential_id)
+    else:
         raise NotFoundError(f"credential_id={credential_id!r} does not exist")
-    credential = msgspec.json.decode(record.value, type=Credential) if record else caller
     revoked = msgspec.structs.replace(credential, revoked=True)
     await coordinator.write_catalog(
         {}, {key: msgspec.json.encode(revoked), keys.REVOCATIONS + credential_id: b"true"}
@@ -82,17 +97,18 @@ async def revoke_credential(
 
 
 async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str) -> None:
-    """Revoke the credential of `node_id`, if it is a scoring-only member that has its own."""
+    """Revoke the credential of `node_id`, if it is or may have been a scoring-only member."""
     await coordinator.refresh_catalog()
     member = coordinator.catalog.members.get(node_id)
-    if member is not None and member.is_scoring_only and not keyring.has_shared_signing_key:
+    may_be_scorer = member.is_scoring_only if member else await _may_have_lost_records(coordinator)
+    if may_be_scorer and not keyring.has_shared_signing_key:
         credential = derive_scorer_credential(keyring.public_key, node_id)
         await revoke_credential(coordinator, credential.credential_id, credential)
 
 
 def check_scorer_is_not_revoked(catalog: Catalog, keyring: Keyring, member: Member) -> None:
     credential = derive_scorer_credential(keyring.public_key, member.node_id)
-    if credential.credential_id in catalog.revoked_ids:
+    if member.is_scoring_only and credential.credential_id in catalog.revoked_ids:
         raise ConflictError(
             f"node_id={member.node_id!r} was removed, which revoked its credential for good; "
             "choose another node_id"

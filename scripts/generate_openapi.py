@@ -256,7 +256,9 @@ OPERATIONS = {
         "Range: bytes=FIRST- or bytes=FIRST-LAST, the status is 206.",
         Content("The blob. The caller must check its BLAKE3 digest."),
     ),
-    "list_part_types": Operation("List the part types.", list[messages.PartType]),
+    "list_part_types": Operation(
+        "List the part types.", list[messages.PartType], query=part_types.QuorumQuery
+    ),
     "get_part_type": Operation(
         "Read a part type.", messages.PartType, query=part_types.LookupQuery
     ),

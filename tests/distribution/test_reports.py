@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from refbank.protocol.credentials import derive_scoring_token
 from refbank.protocol.identity import CLUSTER_ID_HEADER
 from refbank.protocol.node_tokens import Audience
 from refbank.protocol.stations import StationReport
@@ -92,6 +93,7 @@ async def test_a_scoring_node_cannot_report_for_a_station_whose_token_it_lacks(
         "other": issue_token("station", "own"),
         "reader": issue_token("reader", "reader"),
         "limited": issue_token("station", "limited", part_types=["another"]),
+        "scoring": derive_scoring_token(shared_cluster.admin_token),
         "revoked": revoked.token,
         "forged": "rb2~a~b",
     }

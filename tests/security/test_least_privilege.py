@@ -7,7 +7,7 @@ import pytest
 
 from refbank.client.heat_maps import write_heat_map
 from refbank.errors import AuthenticationError, InvalidInputError
-from refbank.protocol.credentials import read_claims
+from refbank.protocol.credentials import derive_scoring_token, read_claims
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER
 from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
@@ -20,6 +20,20 @@ def test_a_clients_token_is_refused_in_the_node_token_header(
     url = f"{shared_cluster.endpoints[3]}/v1/part-types/{published_bank.name}/versions"
     with pytest.raises(urllib.error.HTTPError, match="401") as raised:
         urllib.request.urlopen(urllib.request.Request(url, headers={NODE_TOKEN_HEADER: token}))
+    raised.value.close()
+
+
+def test_an_administrators_scoring_token_sends_no_report(shared_cluster, published_bank):
+    url = f"{shared_cluster.endpoints[0]}/v1/part-types/{published_bank.name}/replica/reports/s1"
+
+    def send_report(token):
+        headers = {"Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(url, b'{"session_id": "a"}', headers, method="PUT")
+        urllib.request.urlopen(request).close()
+
+    send_report(shared_cluster.admin_token)
+    with pytest.raises(urllib.error.HTTPError, match="401") as raised:
+        send_report(derive_scoring_token(shared_cluster.admin_token))
     raised.value.close()
 
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from refbank.client.calls.base import create_message
 from refbank.client.calls.ledger import LedgerCalls, format_contribution_path
-from refbank.errors import UnavailableError
+from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.heads import HeadCheck, SignedHead
@@ -134,7 +134,8 @@ class StationCalls(LedgerCalls):
         """A subscriber reports to the node that it follows, which may pass it on seconds later."""
         path = format_path(part_type, "station-reports", validate_name(station_id, "station_id"))
         if (source := self._version_sources.get(part_type)) and source.head_url:
-            with contextlib.suppress(UnavailableError):
+            # A node outside the endpoints refuses the scoring token of an administrator.
+            with contextlib.suppress(UnavailableError, AuthenticationError):
                 return await self._connection.transport.request_json(
                     source.head_url,
                     "PUT",

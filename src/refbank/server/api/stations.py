@@ -17,7 +17,7 @@ from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.stations import ReceivedReport, StationReport
-from refbank.server.api.authorization import RELAYED_REPORT_PATH
+from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_array_response,
@@ -185,14 +185,12 @@ class StationApi:
         return create_json_response(self._node.report_batches.add_report(item))
 
     def _collect_relayed_report(self, item: RelayedReport) -> ReceivedReport:
-        credential = self._node.keyring.authenticate_caller(item.token, {}, ()).credential
+        caller = self._node.keyring.authenticate_caller(item.token, {}, ())
+        credential = caller.credential
         self._node.check_revocation(credential)
         check_part_type_access(credential, item.part_type)
         _authorize_credential(credential, validate_name(item.station_id, "station_id"))
-        if (
-            credential.role not in CONTRIBUTORS
-            or item.part_type not in self._node.catalog.part_types
-        ):
+        if not may_send_report(caller) or item.part_type not in self._node.catalog.part_types:
             raise AuthenticationError(
                 f"the report on part_type={item.part_type!r} is not permitted"
             )

@@ -119,6 +119,7 @@ async def test_rotation_keeps_stations_running_and_ends_the_old_secret(tmp_path,
                 ("station", "s2"),
             )
         )
+        old_token = admin.create_credential("station", "line", may_replicate=True).token
         admin.revoke_credential(revoked.credential.credential_id)
         admin.wait_until_published(
             admin.submit_contribution("door", rows, station_id="s1", sequence=1)
@@ -140,6 +141,10 @@ async def test_rotation_keeps_stations_running_and_ends_the_old_secret(tmp_path,
             exit_code, output = run_cluster_command(cluster, "rotate-secret", "--finish")
             assert exit_code == 1 and "node-4 still runs with the old file" in output
             restart_nodes(cluster, monitor, [4])
+            for url in cluster.endpoints:
+                async with AsyncClient([url], old_token) as client:
+                    source = client.create_version_source("door", BlobStore(tmp_path / "blobs"))
+                    assert (await source.wait_for_head(None, 0)).version >= 2
             assert run_cluster_command(cluster, "rotate-secret", "--finish")[0] == 0
             restart_nodes(cluster, monitor, [0, 3, 1, 4, 2])
 

@@ -305,6 +305,30 @@ def test_revocation_stops_the_verdicts_and_deletes_the_replica(cluster, bank_lin
         assert list_blob_paths(line) == []
 
 
+def test_opening_deletes_the_replica_only_for_a_revoked_token(cluster, bank_line):
+    line = bank_line
+    client, credential = create_station_client(cluster, line, may_replicate=True)
+    open_calibrated(line, client=client).close()
+    token = cluster.admin_token
+    with (
+        Client(cluster.endpoints, token[:-1] + "01"[token[-1] == "0"]) as mistyped_client,
+        pytest.raises(errors.AuthenticationError),
+    ):
+        line.open_station(client=mistyped_client)
+    assert list_blob_paths(line)
+
+    def is_refused():
+        try:
+            line.open_station(client=client, scoring="cluster").close()
+        except errors.AuthenticationError:
+            return True
+
+    with client:
+        line.client.revoke_credential(credential.credential_id)
+        line.wait_until(is_refused)
+    assert not (line.directory / "s1" / "replica").exists()
+
+
 @pytest.mark.parametrize("resource", ["memory", "disk space", "kernels"])
 def test_auto_names_what_this_pc_lacks_and_uses_the_cluster(bank_line, monkeypatch, resource):
     def fail_check():

@@ -1,10 +1,12 @@
 """One copy of a bank's files for all stations of a PC, none of which has to trust another."""
 
+import asyncio
 import os
+import threading
 import time
 from unittest.mock import AsyncMock, Mock
 
-from refbank.replication import threads
+from refbank.replication import sharing, threads
 from refbank.replication.sharing import HostLock, HostRegistry, SharingSource
 from refbank.scoring.local_scorer import PriorityGate
 from refbank.search.cpu.runtime.cancellation import PAUSED_FLAG, Cancellation
@@ -49,6 +51,31 @@ def test_lock_of_a_stalled_holder_is_taken_over(tmp_path):
     assert any(lock.try_acquire() for _ in range(2))
     lock.release()
     assert not path.exists()
+
+
+async def test_download_without_progress_loses_the_lock(tmp_path, monkeypatch):
+    async def hang_download(_):
+        started.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(sharing, "_PROGRESS_TIMEOUT_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr(sharing, "_STALLED_LOCK_SECONDS", 2.0)
+    source, started = AsyncMock(), asyncio.Event()
+    holder = SharingSource(Mock(fetch_blobs=hang_download), *open_store(tmp_path, "a"))
+    download = asyncio.create_task(holder.fetch_blobs(["0" * 64]))
+    await started.wait()
+    async with asyncio.timeout(60):
+        await SharingSource(source, *open_store(tmp_path, "b")).fetch_blobs(["1" * 64])
+    download.cancel()
+    source.fetch_blobs.assert_called_once_with(["1" * 64])
+
+
+async def test_stalled_sharing_directory_blocks_no_download(tmp_path, monkeypatch):
+    resumed, results = threading.Event(), []
+    monkeypatch.setattr(HostLock, "try_acquire", lambda _: results.append(resumed.wait(60)) or True)
+    source = Mock(fetch_blobs=AsyncMock(side_effect=lambda _: resumed.set()))
+    await SharingSource(source, *open_store(tmp_path, "a")).fetch_blobs(["0" * 64])
+    assert resumed.is_set() and False not in results
 
 
 def test_background_search_pauses_for_live_parts_but_does_not_starve():

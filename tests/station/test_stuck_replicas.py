@@ -8,8 +8,14 @@ from types import SimpleNamespace
 import pytest
 
 from refbank import errors
+from refbank.client import version_source
+from refbank.protocol import heads
 from refbank.replication.source import HeadNotice
+from refbank.station import floor
+from refbank.station.inspection import freshness, scoring_paths
+from refbank.station.replica import record
 from refbank.station.replica import replica as replica_module
+from refbank.station.replica import status as status_module
 from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.source import ClientSource
 from refbank.station.replica.status import ReplicaStatus
@@ -39,6 +45,7 @@ def downloads(monkeypatch):
     monkeypatch.setattr(ClientSource, "fetch_blobs", fetch_with_fault)
     monkeypatch.setattr(replica_module, "_BLOCKED_RETRY_SECONDS", 0.2)
     monkeypatch.setattr(replica_module, "_POLL_SECONDS", 0.2)
+    monkeypatch.setattr(scoring_paths, "_CLUSTER_ATTEMPT_SECONDS", 120)
     return state
 
 
@@ -80,7 +87,7 @@ def test_retracted_defect_stops_passing_after_15_minutes(
         suspend.seconds += 1000
         assert station.inspect_part(part).outcome == "pass"  # This lag hides no retraction.
         wait_for_notice(line, station, line.retract_contribution(receipt))
-        assert station.inspect_part(part).outcome == "pass"
+        assert station.inspect_part(part).outcome == ("pass" if scoring == "local" else "fail")
         suspend.seconds += 900
         assert station.inspect_part(part).outcome == expected
         assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
@@ -88,6 +95,92 @@ def test_retracted_defect_stops_passing_after_15_minutes(
         line.wait_until(lambda: station.get_state().replica_version == line.get_head().version)
         assert station.inspect_part(part).outcome == "fail"
         assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
+
+
+def test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk(
+    line, downloads, monkeypatch
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    station, part, receipt = open_with_approved_defect(line, scoring="auto")
+    with station:
+        downloads.fault = "full"
+        monkeypatch.setattr(floor, "write_state_file", fail_write)
+        wait_for_notice(line, station, line.retract_contribution(receipt))
+        assert station.inspect_part(part, timeout_seconds=120).outcome == "not_inspected"
+        assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
+
+
+@pytest.mark.parametrize("fault", ["stalled", "verification"])
+def test_nothing_passes_while_no_head_can_be_read(line, downloads, monkeypatch, fault):
+    async def wait_until_resumed(*_):
+        while downloads.fault:
+            await asyncio.sleep(0.05)
+        raise errors.UnavailableError("the poll has resumed")
+
+    station, part, _ = open_with_approved_defect(line, scoring="auto")
+    with station:
+        monkeypatch.setattr(freshness, "MAX_POLL_FAILURE_SECONDS", 1.0, raising=False)
+        monkeypatch.setattr(status_module, "MAX_FAILING_SECONDS", 1.0)
+        with monkeypatch.context() as patch:
+            if fault == "stalled":
+                patch.setattr(downloads, "fault", "hung")
+                patch.setattr(ClientSource, "wait_for_head", wait_until_resumed)
+            else:
+                patch.setattr(heads, "verify_signature", lambda *_: False)
+            line.wait_until(lambda: fault in (station.inspect_part(part).reason or ""))
+            assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
+            station._components.reports.request_report()
+            line.wait_until(lambda: "station_replica_stuck" in line.list_problem_kinds())
+        line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+
+
+def test_outage_is_no_failure_of_the_polling(private_cluster, private_line):
+    line = private_line
+    station, _, _ = open_with_approved_defect(line, scoring="auto")
+    with station:
+        for index in range(3):
+            private_cluster.kill_node(index)
+        line.wait_until(lambda: station.get_state().replica_error)
+        failed_at = time.monotonic()
+        line.wait_until(lambda: station._components.paths.get_status().polled_at > failed_at)
+    status = ReplicaStatus(polled_at=5000.0, invalid_heads=(0.0, 10.0, "before the outage"))
+    assert status.describe_poll_failure(5001.0, 900.0) is None
+
+
+def test_age_includes_the_delay_of_a_response(line, downloads, suspend, monkeypatch):
+    async def delay_first_head(source, *arguments):
+        if suspend.seconds:
+            raise errors.UnavailableError("no node answers")
+        notice = await wait_for_head(source, *arguments)
+        suspend.seconds += 600
+        return notice
+
+    wait_for_head = version_source.ClusterVersionSource.wait_for_head
+    station, part, _ = open_with_approved_defect(line, scoring="local")
+    with station:
+        monkeypatch.setattr(version_source.ClusterVersionSource, "wait_for_head", delay_first_head)
+        line.wait_until(lambda: station.get_state().replica_error == "no node answers")
+        assert station.inspect_part(part).seconds_since_confirmation >= 600
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_stored_ages_do_not_rely_on_the_wall_clock(line, suspend, monkeypatch, has_rebooted):
+    line.create_part_type()
+    monkeypatch.setattr(record, "read_boot_id", lambda: "first", raising=False)
+    stored, stopped_at = record.ReplicaRecord(line.directory / "record"), time.time()
+    stored.add_confirmation("digest", known_at := record.read_uptime_seconds(), ())
+    stored.retraction_times = {2: known_at}
+    stored.write_owner("cluster", line.client.get_part_type(line.part_type))
+    suspend.seconds += 1000
+    monkeypatch.setattr(time, "time", lambda: stopped_at + 5)
+    if has_rebooted:
+        monkeypatch.setattr(record, "read_boot_id", lambda: "second")
+    loaded = record.ReplicaRecord(line.directory / "record")
+    expected = {} if has_rebooted else {"digest": pytest.approx(known_at, abs=1e-3)}
+    assert loaded.confirmation_times == expected
+    assert find_required_version(loaded.retraction_times, record.read_uptime_seconds()) == 2
 
 
 def test_time_limit_outlasts_a_restart(line, downloads, suspend):

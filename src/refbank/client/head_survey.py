@@ -7,17 +7,22 @@ import time
 from collections.abc import Iterable, Mapping
 
 from refbank.concurrency import cancel_tasks
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import AuthenticationError, RefbankError, UnavailableError
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.credentials import may_hold_replica, read_claims, read_public_key
 from refbank.protocol.failover import select_error
-from refbank.protocol.heads import verify_head
+from refbank.protocol.heads import InvalidHeadError, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Route
 from refbank.protocol.replication import HeadResponse
 from refbank.protocol.transport import NodeUnreachableError
 
 _Answer = tuple[tuple[int, str], list[str]]  # a (version, digest), and other nodes to ask
+
+
+def is_revocation(error: Exception) -> bool:
+    """Tell a revoked token from a mistyped or foreign one. All releases use this message."""
+    return isinstance(error, AuthenticationError) and " is revoked" in str(error)
 
 
 async def _request_head(
@@ -42,7 +47,7 @@ async def _request_head(
     )
     head, cluster = verify_head(public_key, part_type, response.signed), connection.cluster.identity
     if cluster is None or not cluster.includes_state(get_cluster_id(head.cluster)):
-        raise UnavailableError(f"{url} sent the signed head of another cluster")
+        raise InvalidHeadError(f"{url} sent the signed head of another cluster")
     return (head.version, head.digest), [source.url for source in response.sources]
 
 
@@ -56,7 +61,7 @@ async def survey_heads(
     """Return the highest (version, digest) of the endpoints, and of the nodes that those name.
 
     It waits for every node until the timeout, since the first to answer may be stale. Raises
-    UnavailableError if none answers with a head.
+    UnavailableError if none answers with a head, unless one reports the token's revocation.
     """
     deadline = time.monotonic() + timeout_seconds
     query = {"site": site, "part_type_id": part_type_id}
@@ -83,12 +88,16 @@ async def survey_heads(
                 except UnavailableError as error:
                     errors.append(error)
                 except (RefbankError, ValueError) as error:  # An outdated node may refuse.
-                    errors.append(UnavailableError(f"a node sent no head: {error}"))
+                    refusal = UnavailableError(f"a node sent no head: {error}")
+                    errors.append(
+                        AuthenticationError(str(error)) if is_revocation(error) else refusal
+                    )
                 else:
                     heads.append(head)
                     pending |= start_requests(urls)
     finally:
         await cancel_tasks(tasks.values())
     if not heads:
-        raise select_error(errors)
+        invalid_heads = [error for error in errors if isinstance(error, InvalidHeadError)]
+        raise select_error(list(filter(is_revocation, errors)) or invalid_heads or errors)
     return max(heads)

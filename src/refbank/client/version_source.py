@@ -9,6 +9,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from refbank.concurrency import cancel_tasks, gather_or_cancel
@@ -21,7 +22,7 @@ from refbank.errors import (
 )
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
-from refbank.protocol.heads import read_head_key, read_statement, verify_head
+from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
@@ -37,6 +38,7 @@ from refbank.replication.downloads import (
 from refbank.replication.reconstruction import Reconstructor
 from refbank.replication.source import HeadNotice
 from refbank.storage.blobs import BlobStore
+from refbank.system.clock import read_uptime_seconds
 
 _CONCURRENT_TRANSFER_COUNT = 4
 _RESPONSE_SECONDS = 5.0  # beyond the requested wait
@@ -52,8 +54,14 @@ _SITE_PROBE_SECONDS = 3.0
 logger = logging.getLogger(__name__)
 
 
-def _get_age_seconds(head: HeadResponse) -> float:
-    return math.inf if head.age_seconds is None else head.age_seconds
+class _Answer(NamedTuple):
+    url: str
+    head: HeadResponse
+    answered_at: float  # at the earliest, by `read_uptime_seconds`
+
+    @property
+    def age_seconds(self) -> float:
+        return math.inf if self.head.age_seconds is None else self.head.age_seconds
 
 
 class ClusterVersionSource:
@@ -103,8 +111,9 @@ class ClusterVersionSource:
                 or cluster is None
                 or not cluster.includes_state(get_cluster_id(signed.cluster))
             ):
-                raise UnavailableError(f"version={head.version} differs from the signed head")
-        except UnavailableError as error:
+                raise InvalidHeadError(f"version={head.version} differs from the signed head")
+        except InvalidHeadError as error:
+            error.claimed_version = head.version
             logger.warning("%s sent a wrong head: %s", url, error)
             self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
             raise
@@ -112,8 +121,8 @@ class ClusterVersionSource:
 
     async def _request_head(
         self, url: str, known_version: int | None = None, wait_seconds: float = 0.0
-    ) -> HeadResponse:
-        public_key = read_head_key(self._connection.token)
+    ) -> _Answer:
+        public_key, sent_at = read_head_key(self._connection.token), read_uptime_seconds()
         try:
             head = await self._connection.transport.request_json(
                 url,
@@ -128,13 +137,19 @@ class ClusterVersionSource:
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
-            return self._verify_head(url, public_key, head)
+            # The response may have been delayed, so its arrival does not date it. A node answers
+            # before the end of the wait only if something has changed.
+            has_changed = head.version > (known_version or 0) or (
+                self._head is None or head.part_type != self._head.part_type
+            )
+            answered_at = min(sent_at + (0 if has_changed else wait_seconds), read_uptime_seconds())
+            return _Answer(url, self._verify_head(url, public_key, head), answered_at)
         except NotFoundError as error:
             if "no endpoint matches" not in str(error):
                 raise
             failure: RefbankError = UnavailableError(f"{url} runs a release without replicas")
         except ValueError as error:
-            failure = NodeUnreachableError(f"{url} sent an invalid head: {error}")
+            failure = InvalidHeadError(f"{url} sent an invalid head: {error}")
         except UnavailableError as error:
             failure = error
         self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
@@ -146,19 +161,20 @@ class ClusterVersionSource:
         other = error.signed_identity if isinstance(error, ForeignNodeError) else None
         return own is not None and other is not None and other.started_at_ms > own.started_at_ms
 
-    async def _find_current_head(self, urls: list[str]) -> tuple[str, HeadResponse]:
+    async def _find_current_head(self, urls: list[str]) -> _Answer:
         """Return the first recently confirmed answer, or else the newest one.
 
         Each node is asked once those before it have failed or are late, so that an outage costs
         one timeout and not one for each node. A refusal or another cluster's answer makes a station
         stop using its replica, so it counts only from a majority of the endpoints: a plant's node
         may be outdated or untrusted. A minority's ForeignClusterError is a NodeUnreachableError.
-        Without a recently confirmed answer, one signed identity of a later cluster is enough.
+        Without a recently confirmed answer, one signed identity of a later cluster is enough,
+        and a newer head that fails verification is an error.
         """
-        answers: list[tuple[str, HeadResponse]] = []
+        answers: list[_Answer] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
         refusals: dict[str, RefbankError] = {}
-        tasks: dict[asyncio.Task[HeadResponse], str] = {}
+        tasks: dict[asyncio.Task[_Answer], str] = {}
         try:
             while urls or tasks:
                 if urls:
@@ -170,7 +186,7 @@ class ClusterVersionSource:
                 for task in done:
                     url = tasks.pop(task)
                     try:
-                        answers.append((url, task.result()))
+                        answers.append(task.result())
                     except (AuthenticationError, NotFoundError) as error:
                         refusals[url] = error
                         errors.append(UnavailableError(f"{url} refused the request: {error}"))
@@ -179,7 +195,7 @@ class ClusterVersionSource:
                         errors.append(error)
                     except RefbankError as error:
                         errors.append(error)
-                if any(_get_age_seconds(head) < _STALE_SECONDS for _, head in answers):
+                if any(answer.age_seconds < _STALE_SECONDS for answer in answers):
                     errors.clear()
                     break
                 if is_majority(len(refusals.keys() & self._endpoints), len(set(self._endpoints))):
@@ -189,18 +205,20 @@ class ClusterVersionSource:
                 task.cancel()
         if proof := next(filter(self._proves_replacement, errors), None):
             raise ForeignClusterError(str(proof))
+        newest_version = max((answer.head.version for answer in answers), default=-1)
+        for failure in errors:
+            if isinstance(failure, InvalidHeadError) and failure.claimed_version > newest_version:
+                raise failure
         if not answers:
             raise select_error(errors)
-        return max(answers, key=lambda item: (item[1].version, -_get_age_seconds(item[1])))
+        return max(answers, key=lambda answer: (answer.head.version, -answer.age_seconds))
 
-    async def _poll_head(
-        self, known_version: int | None, wait_seconds: float
-    ) -> tuple[str, HeadResponse]:
+    async def _poll_head(self, known_version: int | None, wait_seconds: float) -> _Answer:
         url, *other_urls = self._list_urls()
         if self._head is None or known_version is None:
             return await self._find_current_head([url, *other_urls])
         try:
-            head = await self._request_head(url, known_version, wait_seconds)
+            answer = await self._request_head(url, known_version, wait_seconds)
         except (AuthenticationError, NotFoundError):
             self._penalize_node(url, _MAX_POLL_SECONDS)
             return await self._find_current_head([*other_urls, url])
@@ -208,22 +226,25 @@ class ClusterVersionSource:
             if not other_urls:
                 raise
             return await self._find_current_head(other_urls)
-        if _get_age_seconds(head) > _STALE_SECONDS and head.version <= known_version:
+        if answer.age_seconds > _STALE_SECONDS and answer.head.version <= known_version:
             try:
-                other_url, other = await self._find_current_head(other_urls)
+                other = await self._find_current_head(other_urls)
+            except InvalidHeadError as error:
+                if error.claimed_version > answer.head.version:
+                    raise
             except UnavailableError as error:
                 if type(error) is ForeignClusterError:
                     raise
             else:
-                if _get_age_seconds(other) < _STALE_SECONDS or other.version > head.version:
+                if other.age_seconds < _STALE_SECONDS or other.head.version > answer.head.version:
                     self._penalize_node(url, _MAX_POLL_SECONDS)
-                    return other_url, other
-        return url, head
+                    return other
+        return answer
 
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         # The jitter spreads subscribers that one publication has synchronized.
         poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
-        self.head_url, head = await self._poll_head(
+        self.head_url, head, answered_at = await self._poll_head(
             known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
         )
         self._head = head
@@ -234,6 +255,7 @@ class ClusterVersionSource:
             digest=head.digest,
             cluster=self._connection.cluster.identity,
             age_seconds=head.age_seconds,
+            answered_at=answered_at,
             signed=head.signed,
             retracted_version=statement.retracted_version,
         )
@@ -248,7 +270,8 @@ class ClusterVersionSource:
         async def fetch_remaining() -> None:
             for digest in remaining:
                 async with self._locks.setdefault(digest, asyncio.Lock()):
-                    if digest not in self._blobs:  # A reconstruction may have fetched it.
+                    # A reconstruction may have fetched it.
+                    if await asyncio.to_thread(self._blobs.find_missing, [digest]):
                         await self._fetch_blob(digest)
 
         await gather_or_cancel(fetch_remaining() for _ in range(_CONCURRENT_TRANSFER_COUNT))

@@ -18,6 +18,12 @@ from refbank.protocol.messages import PartType
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 
+class InvalidHeadError(UnavailableError):
+    """A node has answered with a head that fails verification."""
+
+    claimed_version = 0
+
+
 class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A version that `cluster` has committed. A newer one may exist."""
 
@@ -68,14 +74,14 @@ def read_head_key(token: str) -> str:
 
 
 def verify_head(public_key: str, part_type: str, head: SignedHead) -> HeadStatement:
-    """Return the statement. After UnavailableError, ask another node."""
+    """Return the statement. After InvalidHeadError, ask another node."""
     if not verify_signature(public_key, "head", head.statement.encode(), head.signature):
-        raise UnavailableError(
+        raise InvalidHeadError(
             f"the head of part_type={part_type!r} is not signed by the issuer of this token"
         )
     statement = read_statement(head)
     if statement.part_type.name != part_type:
-        raise UnavailableError(
+        raise InvalidHeadError(
             f"expected the head of part_type={part_type!r}, not of {statement.part_type.name!r}"
         )
     return statement

@@ -26,6 +26,7 @@ from refbank.banks.segments import ArrayExtent, decode_segment_header
 from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, build_base, encode_base
 from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.manifests import Manifest
 from refbank.replication.downloads import Download, RemoteBlob, WrongBytesError
 from refbank.replication.threads import run_at_low_priority, yield_to_live_searches
 from refbank.search.cpu.format.derived_arrays import DERIVED_NAMES, MODEL_NAMES, derive_arrays
@@ -199,18 +200,24 @@ class Reconstructor:
         """
         blobs = self._blobs
         stored = await asyncio.to_thread(list_stored_manifests, blobs)
-        if not any(all(shard.base in blobs for shard in item.shards) for item in stored):
+
+        def has_bases(manifest: Manifest) -> bool:
+            return all(shard.base in blobs for shard in manifest.shards)
+
+        if not await asyncio.to_thread(any, map(has_bases, stored)):
             return False
         manifests = stored[:1]
         with contextlib.suppress(UnavailableError):  # They may have left retention.
             # These repeat the rows of the last skipped deltas, which are then assembled from them.
             await self._fetch_blobs([d for shard in stored[0].shards for d in shard.deltas])
             while len(manifests) <= _ANCESTOR_COUNT and (digest := manifests[-1].previous_digest):
-                if all(shard.base in blobs for shard in manifests[-1].shards):
+                if await asyncio.to_thread(has_bases, manifests[-1]):
                     break
                 await self._fetch_blobs([digest])
                 manifests.append(await asyncio.to_thread(read_manifest, blobs, digest))
-            shards = [shard for item in manifests for shard in item.shards if shard.base in blobs]
+            shards = await asyncio.to_thread(
+                lambda: [s for item in manifests for s in item.shards if s.base in blobs]
+            )
             await self._fetch_blobs([digest for shard in shards for digest in shard.deltas])
         return True
 

@@ -14,7 +14,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
@@ -25,12 +25,16 @@ from refbank.formats import DECODE_ERRORS
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.storage.blobs import BlobStore
+from refbank.storage.partial_blobs import PARTIAL_SUFFIX
 from refbank.system.files import create_directory, sync_directory, write_file_atomically
+from refbank.thread_pool import ThreadPool
 
 SHARING_DIRECTORY_VARIABLE = "REFBANK_SHARING_DIRECTORY"
 LOCK_POLL_SECONDS = 0.02
 _LOCK_REFRESH_SECONDS = 1.0
 _STALLED_LOCK_SECONDS = 5.0
+_PROGRESS_TIMEOUT_SECONDS = 30.0  # A download may first wait for a relay, or compute codes.
+SHARING_TIMEOUT_SECONDS = 2.0  # of an operation in the sharing directory, whose disk may stall
 
 logger = logging.getLogger(__name__)
 
@@ -49,8 +53,9 @@ def _compute_name(text: str) -> str:
 class HostLock:
     """Prevents duplicate work, and guards no data: a dead or stalled holder loses it."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, read_progress: Callable[[], object] = time.monotonic) -> None:
+        """The holder counts as stalled while the result of `read_progress` stays the same."""
+        self._path, self._read_progress = path, read_progress
         self._released: threading.Event | None = None
 
     def _is_abandoned(self) -> bool:
@@ -59,9 +64,13 @@ class HostLock:
         return is_dead or abs(time.time() - self._path.stat().st_mtime) > _STALLED_LOCK_SECONDS
 
     def _refresh_until(self, released: threading.Event) -> None:
+        progress, progress_at = None, time.monotonic()
         while not released.wait(_LOCK_REFRESH_SECONDS):
             with contextlib.suppress(OSError):
-                os.utime(self._path)
+                if progress != (progress := self._read_progress()):
+                    progress_at = time.monotonic()
+                if time.monotonic() - progress_at < _PROGRESS_TIMEOUT_SECONDS:
+                    os.utime(self._path)
 
     def try_acquire(self) -> bool:
         """Return whether to proceed, which is also so if the lock cannot be written."""
@@ -90,6 +99,7 @@ class HostLock:
 class Peer(msgspec.Struct, frozen=True):
     blob_directory: str
     process_id: int
+    device: int | None = None  # of its file system; None if unknown
 
 
 def _read_peer(path: Path) -> Peer | None:
@@ -108,9 +118,11 @@ class HostRegistry:
 
     def register_replica(self) -> None:
         """Also forget the replicas that no longer exist."""
-        if _read_peer(self._path) == self._own:
-            return
         try:
+            device = os.stat(self._own.blob_directory).st_dev
+            self._own = msgspec.structs.replace(self._own, device=device)
+            if _read_peer(self._path) == self._own:
+                return
             create_directory(self._directory)
             write_file_atomically(self._path, msgspec.json.encode(self._own))
             for path in self._directory.glob("*.peer"):
@@ -120,13 +132,16 @@ class HostRegistry:
             logger.warning("this replica is not shared with other stations: %s", error)
 
     def list_peers(self) -> list[Peer]:
-        """Return the registered replicas, this one included."""
+        """Return the registered replicas that a hard link may reach, this one included."""
         with contextlib.suppress(OSError):
-            return list(filter(None, map(_read_peer, self._directory.glob(f"{self._prefix}-*"))))
+            peers = filter(None, map(_read_peer, self._directory.glob(f"{self._prefix}-*")))
+            return [peer for peer in peers if peer.device in (None, self._own.device)]
         return []
 
-    def create_lock(self, key: str) -> HostLock:
-        return HostLock(self._directory / f"{_compute_name(self._prefix + key)}.lock")
+    def create_lock(self, key: str, read_progress: Callable[[], object]) -> HostLock:
+        """Replicas on different file systems share no blob, so neither waits for the other."""
+        name = _compute_name(f"{self._prefix}/{self._own.device}/{key}")
+        return HostLock(self._directory / f"{name}.lock", read_progress)
 
 
 class SharingSource:
@@ -140,7 +155,18 @@ class SharingSource:
         lock_name: str = "download",
     ) -> None:
         self._source, self._blobs, self._registry = source, blobs, registry
-        self._lock_name = lock_name
+        self._lock_name, self._lock_executor = lock_name, ThreadPool(1, "refbank-sharing")
+
+    def _read_progress(self) -> tuple[int, int]:
+        directory = self._blobs.directory
+        partial_bytes = sum(path.stat().st_size for path in directory.glob(f"*{PARTIAL_SUFFIX}"))
+        return directory.stat().st_mtime_ns, partial_bytes
+
+    async def _run_lock_operation(self, operation: Callable[[], bool | None]) -> bool | None:
+        """Return None after a timeout. The operation still runs, in the order of the calls."""
+        future = asyncio.wrap_future(self._lock_executor.submit(operation))
+        await asyncio.wait([future], timeout=SHARING_TIMEOUT_SECONDS)
+        return future.result() if future.done() else None
 
     def _link_blobs(self, digests: list[str]) -> list[str]:
         blobs = self._blobs
@@ -154,18 +180,18 @@ class SharingSource:
 
     async def link_blobs(self, digests: Iterable[str]) -> list[str]:
         """Take what the other replicas have, and return the digests that are still absent."""
-        if missing := [digest for digest in digests if digest not in self._blobs]:
+        if missing := await asyncio.to_thread(self._blobs.find_missing, list(digests)):
             return await run_at_low_priority(lambda: self._link_blobs(missing))
         return []
 
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
         if not (missing := await self.link_blobs(digests)):
             return
-        lock = self._registry.create_lock(self._lock_name)
-        while not lock.try_acquire():
-            await asyncio.sleep(LOCK_POLL_SECONDS)
+        lock = self._registry.create_lock(self._lock_name, self._read_progress)
         try:
+            while await self._run_lock_operation(lock.try_acquire) is False:
+                await asyncio.sleep(LOCK_POLL_SECONDS)
             if missing := await self.link_blobs(missing):
                 await self._source.fetch_blobs(missing)
         finally:
-            lock.release()
+            await self._run_lock_operation(lock.release)

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from refbank.protocol.heads import SignedHead
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import PartType
+from refbank.system.clock import read_uptime_seconds
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,6 +22,8 @@ class HeadNotice:
     cluster: ClusterIdentity | None
     # Time since a quorum last confirmed this head to that node; None if it does not know.
     age_seconds: float | None
+    # When `age_seconds` was measured at the earliest, by `read_uptime_seconds`.
+    answered_at: float = field(default_factory=read_uptime_seconds)
     signed: SignedHead | None = None
     retracted_version: int | None = None  # as in HeadStatement
 
@@ -44,6 +47,7 @@ class VersionSource(BlobSource, Protocol):
 
         With None, return at once. A lagging node can answer with a head below `known_version`.
         Makes one attempt on each node, and then raises UnavailableError, also if no node offers
-        replicas. Raises AuthenticationError if the credential is revoked or may not replicate the
-        part type, and NotFoundError if the part type does not exist.
+        replicas. That is an InvalidHeadError if the newest head has failed verification. Raises
+        AuthenticationError if the credential is revoked or may not replicate the part type, and
+        NotFoundError if the part type does not exist.
         """

@@ -10,6 +10,7 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+from refbank.client.head_survey import is_revocation
 from refbank.client.sync_client import Client
 from refbank.errors import (
     AuthenticationError,
@@ -99,7 +100,13 @@ class Components:
                 self.paths,
                 trust_stored_version=options.trust_stored_version,
             )
-            self._connect_to_cluster()
+            try:
+                self._connect_to_cluster()
+            except AuthenticationError as error:
+                if is_revocation(error):  # Otherwise a restart without a network could use it.
+                    self.paths.close()
+                    shutil.rmtree(directory / "replica", ignore_errors=True)
+                raise
             self.opening_check.start()
             stack.callback(self.opening_check.close)
             self._heads.start()

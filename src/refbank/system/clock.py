@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import sys
 import time
+from pathlib import Path
 
 
 def read_uptime_seconds() -> float:
@@ -13,3 +14,10 @@ def read_uptime_seconds() -> float:
         with contextlib.suppress(OSError):
             return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
     return time.monotonic()
+
+
+def read_boot_id() -> str | None:
+    """Return an ID of the origin of `read_uptime_seconds`, or None if the system has none."""
+    with contextlib.suppress(OSError):
+        return Path("/proc/sys/kernel/random/boot_id").read_text("ascii").strip()
+    return None

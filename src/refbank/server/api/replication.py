@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from aiohttp import web
 
-from refbank.protocol.credentials import check_replica_right
+from refbank.protocol.credentials import check_replica_right, read_public_key
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery
+from refbank.protocol.signatures import SigningKey
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
 from refbank.server.node import Node
@@ -24,6 +25,15 @@ class ReplicationApi:
             Endpoint("GET", blob, self.send_replica_blob, EVERYONE, is_long_lived=True),
         ]
 
+    def _find_previous_key(self, request: web.Request) -> SigningKey | None:
+        """During a secret rotation, return the old key if that has issued the caller's token."""
+        keyring = self._node.keyring
+        for key in keyring.private_keys:
+            if key.public_key != keyring.public_key:
+                token = request.headers["Authorization"].partition(" ")[2].strip()
+                return key if key.public_key == read_public_key(token) else None
+        return None
+
     async def wait_for_head(self, request: web.Request) -> web.Response:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])
         query = parse_parameters(request.query, HeadQuery)
@@ -31,7 +41,9 @@ class ReplicationApi:
         part_type = await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
         check_not_retired(part_type)
         subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
-        head = await self._feed.wait_for_head(part_type, query, subscriber_key)
+        head = await self._feed.wait_for_head(
+            part_type, query, subscriber_key, self._find_previous_key(request)
+        )
         return create_json_response(head)
 
     async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:

@@ -6,10 +6,12 @@ import asyncio
 from collections import defaultdict
 
 from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.heads import read_statement, sign_head
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
+from refbank.protocol.signatures import SigningKey
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_sources
@@ -45,8 +47,13 @@ class HeadFeed:
         return self._live_members[1]
 
     async def wait_for_head(
-        self, part_type: PartType, query: HeadQuery, subscriber_key: str
+        self,
+        part_type: PartType,
+        query: HeadQuery,
+        subscriber_key: str,
+        previous_key: SigningKey | None = None,
     ) -> HeadResponse:
+        """`previous_key` signs for a subscriber whose token is from before a secret rotation."""
         name, catalog, known_version = part_type.name, self._catalog, query.known_version
         if known_version is not None:
             await self._signals[name].wait_until(
@@ -61,6 +68,8 @@ class HeadFeed:
         head = catalog.heads.get(name)
         if (signed := catalog.get_signed_head(name)) is None:
             raise UnavailableError(f"this node has no signed head of part_type={name!r} yet")
+        if previous_key is not None:
+            signed = sign_head(previous_key, read_statement(signed))
         sources = list_sources(
             self._list_live_members(), catalog.list_members(), part_type, query.site, subscriber_key
         )

@@ -5,22 +5,28 @@ from __future__ import annotations
 import dataclasses
 
 from refbank.station.replica.retractions import MAX_RETRACTION_LAG_SECONDS
+from refbank.station.replica.status import MAX_POLL_FAILURE_SECONDS, ReplicaStatus
 from refbank.station.results import Verdict
 
 
 def check_freshness(
-    verdict: Verdict, required_version: int, max_seconds_since_confirmation: float | None
+    verdict: Verdict,
+    status: ReplicaStatus,
+    now: float,
+    max_seconds_since_confirmation: float | None,
 ) -> Verdict:
     """Turn "pass" on an outdated version into "not_inspected". A "fail" stands."""
     if verdict.outcome != "pass" or verdict.version is None:
         return verdict
     age_seconds, max_seconds = verdict.seconds_since_confirmation, max_seconds_since_confirmation
-    if verdict.version < required_version:
+    if verdict.version < (required_version := status.required_version):
         reason = (
             f"version={verdict.version} holds rows that version={required_version} retracts, and "
             f"the replica has not loaded that version within {MAX_RETRACTION_LAG_SECONDS:.0f} s; "
             "see get_state().replica_error"
         )
+    elif failure := status.describe_poll_failure(now, MAX_POLL_FAILURE_SECONDS):
+        reason = f"version={verdict.version} may lack retractions, because {failure}"
     elif max_seconds is not None and (age_seconds is None or age_seconds > max_seconds):
         age = "at an unknown time" if age_seconds is None else f"{age_seconds:.0f} s ago"
         reason = (

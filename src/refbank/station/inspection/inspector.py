@@ -108,6 +108,7 @@ class Inspector:
         options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
         try:
             self.opening_check.require_completion(timeout_seconds)
+            self.paths.wait_for_retraction((options.timeout_seconds or 0.0) / 2)
             try:
                 return self.paths.run_on_paths(judge_on_path, options)
             except UnavailableError:
@@ -167,8 +168,9 @@ class Inspector:
         divergence = self.heads.describe_divergence(result.version, result.digest)
         if divergence is not None and verdict.outcome == "pass":
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
-        required_version = self.paths.get_status().required_version
-        verdict = check_freshness(verdict, required_version, self.max_seconds_since_confirmation)
+        verdict = check_freshness(
+            verdict, self.paths.get_status(), time.monotonic(), self.max_seconds_since_confirmation
+        )
         return verdict, result
 
     def _measure_confirmation_age(self, path: ScoringPath, result: ScoreResult) -> float | None:

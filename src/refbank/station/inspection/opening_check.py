@@ -9,6 +9,7 @@ import random
 import threading
 
 from refbank.errors import ForeignClusterError, RefbankError, UnavailableError
+from refbank.protocol.heads import InvalidHeadError
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
@@ -89,7 +90,7 @@ class OpeningCheck:
             return
         try:
             self._adopt_head(self._survey_heads(), OPEN_TIMEOUT_SECONDS)
-        except (ForeignClusterError, StalledDiskError) as refusal:
+        except (ForeignClusterError, InvalidHeadError, StalledDiskError) as refusal:
             logger.info("the station cannot adopt a node's head: %s", refusal)
         except UnavailableError:
             logger.warning("the station trusts its stored version: %s", error)

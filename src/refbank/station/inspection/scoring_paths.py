@@ -31,6 +31,7 @@ T = TypeVar("T")
 
 # A call waits for a load from the disk or for a small update, but not for a long download.
 MAX_LAG_SECONDS = 10.0
+_RETRACTION_LAG_SECONDS = 2.0  # Otherwise each retraction would send all stations to the nodes.
 _CLUSTER_ATTEMPT_SECONDS = 2.0  # for a live part that a usable replica can judge instead
 
 
@@ -173,6 +174,16 @@ class ScoringPaths:
         """After the cluster has failed, only a replica on this disk is worth a wait."""
         is_loading = self.replica is not None and self.replica.is_loading_from_disk
         return is_loading or self.has_usable_replica()
+
+    def wait_for_retraction(self, timeout_seconds: float) -> None:
+        """Give the replica a moment to load a retraction that it is known to lack."""
+        status = self.get_status()
+        if self.replica and 0 < status.version < status.retracted_version:
+            max_lag_seconds = MAX_LAG_SECONDS if self.mode == "local" else _RETRACTION_LAG_SECONDS
+            deadline = min(
+                time.monotonic() + timeout_seconds, status.retraction_known_at + max_lag_seconds
+            )
+            self.replica.wait_for_version(status.retracted_version, deadline, max_lag_seconds)
 
     def wait_for_known_version(self, version: int, timeout_seconds: float) -> None:
         """Give a replica that is in use a moment for a version that the caller has waited for."""

@@ -11,7 +11,7 @@ import msgspec
 
 from refbank.protocol.messages import PartType
 from refbank.station.state_files import read_state_file, write_state_file
-from refbank.system.clock import read_uptime_seconds
+from refbank.system.clock import read_boot_id, read_uptime_seconds
 
 _RECENT_HEAD_COUNT = 3
 _DISTANT_PAST_SECONDS = -1e9
@@ -22,6 +22,18 @@ class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
     part_type: PartType
     confirmed_at: dict[str, float]  # Unix seconds, by manifest digest
     retraction_known_at: dict[int, float] = {}  # Unix seconds, as RetractionTimes
+    # A PC without a battery resumes its clock from the shutdown, so only the uptime proves an age.
+    boot_id: str | None = None
+    booted_at: float = 0.0  # Unix seconds, by the clock of the other times
+
+
+def _convert_to_uptime(record: StoredRecord, unix_seconds: float) -> float | None:
+    """Return None if the age of this time of `record` is unknown, as after a reboot."""
+    uptime_seconds, now = unix_seconds - record.booted_at, read_uptime_seconds()
+    if record.boot_id is None or record.boot_id != read_boot_id() or uptime_seconds > now:
+        return None
+    # The uptime may omit a pause of a virtual machine, so the larger of both ages applies.
+    return min(uptime_seconds, now - (time.time() - unix_seconds))
 
 
 class ReplicaRecord:
@@ -30,17 +42,15 @@ class ReplicaRecord:
     def __init__(self, path: Path) -> None:
         self.path, self._write_lock = path, threading.Lock()
         self.stored = stored = read_state_file(path, StoredRecord)
-        now, offset_seconds = time.time(), read_uptime_seconds() - time.time()
-        # A PC without a battery starts with an early clock, so a later time is of unknown age.
-        self.confirmation_times = {
-            digest: seconds + offset_seconds
-            for digest, seconds in (stored.confirmed_at if stored else {}).items()
-            if seconds <= now
-        }
-        self.retraction_times = {
-            version: seconds + offset_seconds if seconds <= now else _DISTANT_PAST_SECONDS
-            for version, seconds in (stored.retraction_known_at if stored else {}).items()
-        }
+        self.confirmation_times: dict[str, float] = {}
+        self.retraction_times: dict[int, float] = {}
+        if stored is not None:
+            for digest, seconds in stored.confirmed_at.items():
+                if (uptime_seconds := _convert_to_uptime(stored, seconds)) is not None:
+                    self.confirmation_times[digest] = uptime_seconds
+            for version, seconds in stored.retraction_known_at.items():
+                uptime_seconds = _convert_to_uptime(stored, seconds)
+                self.retraction_times[version] = uptime_seconds or _DISTANT_PAST_SECONDS
 
     def belongs_to(self, cluster_id: str | None) -> bool:
         return self.stored is not None and self.stored.cluster_id == cluster_id
@@ -67,6 +77,8 @@ class ReplicaRecord:
             part_type=part_type,
             confirmed_at={key: at + offset for key, at in self.confirmation_times.items()},
             retraction_known_at={key: at + offset for key, at in self.retraction_times.items()},
+            boot_id=read_boot_id(),
+            booted_at=offset,
         )
         write_state_file(self.path, record)
         self.stored = record

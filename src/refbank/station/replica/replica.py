@@ -28,11 +28,16 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.heads import InvalidHeadError
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.replication.resources import ResourceError
-from refbank.replication.sharing import HostRegistry, find_sharing_directory
+from refbank.replication.sharing import (
+    SHARING_TIMEOUT_SECONDS,
+    HostRegistry,
+    find_sharing_directory,
+)
 from refbank.replication.source import HeadNotice, VersionSource
 from refbank.replication.subscriber import LoadedVersion
 from refbank.replication.threads import run_at_low_priority
@@ -122,7 +127,7 @@ class StationReplica:
         self._recorded_at = self._scrubbed_at = time.monotonic()
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
         self._changed = threading.Condition()
-        self._status = ReplicaStatus(behind_since=time.monotonic())
+        self._status = ReplicaStatus(behind_since=time.monotonic(), polled_at=time.monotonic())
         self._loop = create_event_loop()
         self._listener: asyncio.Future[VersionListener] = self._loop.create_future()
         self._task = self._loop.create_task(self._follow_forever())
@@ -206,7 +211,15 @@ class StationReplica:
         self._loop.run_until_complete(self._loop.shutdown_default_executor())
 
     async def _follow_forever(self) -> None:
+        """The head is polled whatever a disk does."""
+        await gather_or_cancel([self._watch_retractions(), self._maintain_replica()])
+
+    async def _register_replica(self) -> None:
         await asyncio.to_thread(self._registry.register_replica)
+
+    async def _maintain_replica(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._register_replica(), SHARING_TIMEOUT_SECONDS)
         for is_staged in True, False:
             try:
                 if self._subscriber.current is None:
@@ -227,7 +240,7 @@ class StationReplica:
         await gather_or_cancel(
             [
                 self._follow_heads(),
-                self._watch_retractions(),
+                self._repeat_step(self._register_replica, _POLL_SECONDS),
                 self._repeat_step(self._restore_files, _POLL_SECONDS),
                 self._repeat_step(
                     subscriber.adjust_residency, _RESIDENCY_STEP_COUNT * _STEP_SECONDS
@@ -241,10 +254,30 @@ class StationReplica:
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if not self._is_reading_head:
-                with contextlib.suppress(RefbankError):
-                    notice = await self._source.wait_for_head(None, 0.0)
-                    if self._record.belongs_to(get_cluster_id(notice.cluster)):
-                        self._record_retraction(notice)
+                with contextlib.suppress(Exception):  # A lasting one shows as stalled polling.
+                    await self._poll_head(None, 0.0)
+
+    async def _poll_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
+        """Read the head, and record what verdicts must know of it before any file is touched."""
+        try:
+            notice = await self._source.wait_for_head(known_version, wait_seconds)
+        except InvalidHeadError as error:
+            now, previous = time.monotonic(), self._status.invalid_heads
+            self._set_status(invalid_heads=(previous[0] if previous else now, now, str(error)))
+            raise
+        except RefbankError as error:  # A refusal counts once it has put the replica out of use.
+            is_outage = (
+                isinstance(error, UnavailableError) and type(error) is not ForeignClusterError
+            )
+            if is_outage or self.get_scorer() is None:
+                self._set_status(polled_at=time.monotonic())
+            raise
+        is_own = self._record.belongs_to(get_cluster_id(notice.cluster))
+        if is_own:
+            self._record_retraction(notice)
+        if is_own or self.get_scorer() is None:  # Another cluster's head says nothing of a replica.
+            self._set_status(polled_at=time.monotonic(), invalid_heads=None)
+        return notice
 
     def _record_retraction(self, notice: HeadNotice) -> None:
         stored_version = served.version if (served := self._subscriber.served) else 0
@@ -252,6 +285,10 @@ class StationReplica:
         self._record.retraction_times = add_notice(
             self._record.retraction_times, notice, version, now
         )
+        if (notice.retracted_version or 0) > self._status.retracted_version:
+            self._set_status(
+                retracted_version=notice.retracted_version, retraction_known_at=time.monotonic()
+            )
 
     async def _follow_heads(self) -> None:
         while True:
@@ -307,7 +344,7 @@ class StationReplica:
     async def _discard_versions(self) -> None:
         self._scorer, self._record.retraction_times = None, {}
         had_version = self._status.version > 0
-        self._set_status(version=0, head_version=None, behind_since=None)
+        self._set_status(version=0, head_version=None, behind_since=None, retracted_version=0)
         await self._subscriber.discard_versions()
         trigger_failpoint("replica-after-discard")
         if had_version:
@@ -321,9 +358,7 @@ class StationReplica:
         is_unconfirmed = served is not None and served.digest not in self._record.confirmation_times
         wait_seconds = _UNCONFIRMED_POLL_SECONDS if is_unconfirmed else _POLL_SECONDS
         try:
-            notice = await self._source.wait_for_head(
-                status.version if is_current else None, wait_seconds
-            )
+            notice = await self._poll_head(status.version if is_current else None, wait_seconds)
         except AuthenticationError:
             await self._check_cluster()  # Another cluster refuses every token.
             await self._discard_versions()
@@ -355,7 +390,7 @@ class StationReplica:
             await self._discard_versions()
             record = None
         if notice.age_seconds is not None:
-            self._record_confirmation(notice.digest, read_uptime_seconds() - notice.age_seconds)
+            self._record_confirmation(notice.digest, notice.answered_at - notice.age_seconds)
         self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
             await asyncio.to_thread(self._record.write_owner, cluster_id, notice.part_type)
@@ -396,7 +431,6 @@ class StationReplica:
             self._recorded_at = time.monotonic()
             with contextlib.suppress(OSError):  # The loaded version needs no write.
                 await asyncio.to_thread(self._record.write_times)
-            await asyncio.to_thread(self._registry.register_replica)
 
     async def _update_replica(self, notice: HeadNotice) -> None:
         if (served := self._subscriber.served) is not None and served.version > notice.version:

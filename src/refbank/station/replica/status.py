@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
@@ -14,6 +15,7 @@ ScoringPath = Literal["local", "cluster"]
 # A replica whose updates fail for this long, although nodes answer, may hide a retraction.
 MAX_FAILING_SECONDS = 60.0
 MAX_LOADING_SECONDS = 900.0  # an update that takes longer without an error counts as stuck
+MAX_POLL_FAILURE_SECONDS = 900.0  # after which no part passes
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -27,6 +29,11 @@ class ReplicaStatus:
     is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
     failing_since: float | None = None  # nodes announce a version that cannot be loaded
     required_version: int = 0  # no part passes on a lower one, which lacks an overdue retraction
+    retracted_version: int = 0  # the newest that is known to apply a retraction
+    retraction_known_at: float = 0.0  # when the station learned of `retracted_version`
+    polled_at: float = math.inf  # when a poll last gave a verified head, or found no node with one
+    # The first and the last time since a verified head that one failed verification, and why.
+    invalid_heads: tuple[float, float, str] | None = None
     residency: Residency | None = None
     # The first failure's time and the last message of each background step that keeps failing.
     background_errors: Mapping[str, tuple[float, str]] = field(default_factory=dict)
@@ -36,9 +43,24 @@ class ReplicaStatus:
         since = self.failing_since
         return since is not None and (self.is_blocked or now - since > MAX_FAILING_SECONDS)
 
+    def describe_poll_failure(self, now: float, max_seconds: float) -> str | None:
+        """Return why the station has been unable to learn of a version for over `max_seconds`.
+
+        An outage is no such failure, and does not end one.
+        """
+        first_at, last_at, cause = self.invalid_heads or (0.0, 0.0, "")
+        if (seconds := last_at - first_at) > max_seconds:
+            return f"the nodes' heads have failed verification for {seconds:.0f} s: {cause}"
+        if (seconds := now - self.polled_at) > max_seconds:
+            cause = "" if self.error is None else f": {self.describe_lag(0)}"
+            return f"the polling of the head has failed or stalled for {seconds:.0f} s{cause}"
+        return None
+
     def describe_stall(self, now: float) -> str | None:
         """Return why the replica is stuck below the head, or None if it is not."""
         prefix = f"it has version={self.version} and cannot load version={self.head_version}"
+        if failure := self.describe_poll_failure(now, MAX_FAILING_SECONDS):
+            return failure
         if self.has_failed(now):
             return f"{prefix}: {self.describe_lag(0)}"
         seconds = 0.0 if self.behind_since is None else now - self.behind_since
@@ -69,12 +91,13 @@ def select_paths(
     mode: ScoringMode, status: ReplicaStatus, floor_version: int, now: float
 ) -> PathChoice:
     """A verdict from the cluster can raise the floor above the replica, which then cannot bridge
-    an outage. So "auto" stays on a usable replica unless that has stopped following the head."""
+    an outage. So "auto" stays on a usable replica unless that lacks a retraction or has stopped
+    following the head."""
     if status.version < max(floor_version, 1):
         paths: tuple[ScoringPath, ...] = ("local",) if mode == "local" else ("cluster", "local")
         return PathChoice(paths, status.describe_lag(floor_version))
-    if status.version < status.required_version:
-        reason = f"the replica lacks the retraction of version={status.required_version}"
+    if status.version < (version := max(status.required_version, status.retracted_version)):
+        reason = f"the replica lacks the retraction of version={version}"
         return PathChoice(("local",) if mode == "local" else ("cluster", "local"), reason)
     if status.failing_since is None:
         if mode == "auto" and status.residency not in (None, "rows"):  # The disk may fail.

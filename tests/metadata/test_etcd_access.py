@@ -1,5 +1,6 @@
 """Who may use etcd's two ports when the authority also signs for other machines."""
 
+import asyncio
 import ssl
 
 import pytest
@@ -105,3 +106,18 @@ async def test_voter_is_recognized_by_its_peer_port(create_cluster, monkeypatch,
         key_pair = certificates.issue_node_certificate(authority, "printer", ["127.0.0.1"])
         for answer in await request_both_ports(voter, key_pair, tmp_path):
             assert "belongs to no storage node" in str(answer)
+
+
+async def test_removed_node_loses_new_and_open_connections(create_cluster, tmp_path):
+    specs = [NodeSpec(host=HOSTS[0], voting=True), NodeSpec(host=HOSTS[1], voting=False)]
+    async with create_cluster(specs) as cluster:
+        await cluster.start(*cluster.nodes)
+        voter, removed = cluster.nodes
+        await cluster.transact(removed)
+        cluster.members = [voter.config.member]
+        for answer in await request_both_ports(voter, read_key_pair(removed), tmp_path):
+            assert "belongs to no storage node" in str(answer)
+        with pytest.raises(UnavailableError, match="belongs to no storage node"):
+            async with asyncio.timeout(180):
+                while True:
+                    await removed.store.transact()

@@ -47,6 +47,7 @@ from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient
 from refbank.testing import LocalCluster
 from refbank.testing.faults.audit import wait_until_resolved
+from refbank.testing.waiting import wait_until
 
 STORAGE_INDEX, PLANT_INDEX = 0, 1
 
@@ -348,7 +349,7 @@ def test_node_that_missed_its_removal_makes_clients_fail_over(tmp_path, create_r
             cluster.stop_node(1)
             admin.remove_member("node-1")
         cluster.start_node(1)
-        cluster.wait_until_ready([1])
+        wait_until(lambda: cluster.get_log_path(1).read_text().count("kernels are compiled") == 2)
         config = read_node_config(cluster.get_config_path(1))
 
         async def call_with_revoked_credential():

@@ -123,3 +123,22 @@ def test_scoring_node_reports_only_its_descendants(tmp_path):
     children = [m for m in SCORERS if SCORERS[0] in list_parents(members, m.node_id)]
     assert len(children) == MAX_CHILD_COUNT
     assert [m for m in SCORERS[1:] if peers.get_state(m)] == children
+
+
+@pytest.mark.parametrize("trusts_every_node", [False, True])
+def test_catalog_that_missed_a_change_of_the_members_is_ignored(
+    open_catalog, monkeypatch, trusts_every_node
+):
+    monkeypatch.setattr(Keyring, "trusts_every_node", trusts_every_node)
+    added = Member(node_id="added", url="http://added")
+    fork, source, follower = map(open_catalog, [STORAGE, added, SCORERS[0]])
+    old_members, members = map(msgspec.json.encode, ([STORAGE], [STORAGE, added]))
+    fork.apply_snapshot(create_records(20) | {keys.MEMBERS: Record(old_members, 1)})
+    source.apply_snapshot(create_records(5) | {keys.MEMBERS: Record(members, 4)})
+    for sender in (source, fork, fork):
+        send_changes(sender, follower)
+        assert follower.heads == source.heads
+
+    fork.add_removal_listener((forgotten_names := []).append)
+    fork.apply_peer_update(source.create_update((0, 0)), prevails=True)
+    assert (fork.heads, fork.members, forgotten_names) == (source.heads, source.members, ["door"])

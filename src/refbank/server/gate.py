@@ -1,6 +1,7 @@
 """Holds a starting node back until it knows that its disk belongs to the running cluster.
 
-The gate answers only the peers' questions about identity. It writes nothing to a foreign disk.
+The gate answers only the peers' questions about identity, and takes a voter's catalog to learn
+whom to ask. It writes nothing to a foreign disk.
 """
 
 from __future__ import annotations
@@ -22,8 +23,14 @@ from refbank.quorum import is_majority
 from refbank.server.api.authorization import check_audience, list_own_urls
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.requests import create_json_response, read_message
-from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, decode_identity
+from refbank.server.cluster.catalog import (
+    CATALOG_FILE_NAME,
+    Catalog,
+    CatalogUpdate,
+    decode_identity,
+)
 from refbank.server.cluster.keys import IDENTITY
+from refbank.server.cluster.member_announcements import CATALOG_PATH, MAX_CATALOG_BYTES
 from refbank.server.concurrency import log_failure
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.identity import ballots
@@ -91,6 +98,8 @@ class Gate:
         self._label_lock, self._ballot_round = asyncio.Lock(), 0
         self._majority_answered_at: float | None = None
         self._reason = f"node {config.node_id} is starting"
+        # What a voter has announced. A disk without an identity has no catalog of its own.
+        self._announced = Catalog(config.data_directory / CATALOG_FILE_NAME, (), self._keyring)
 
     # Answering
 
@@ -130,6 +139,11 @@ class Gate:
                 check_audience(caller, self._config.member, BALLOT_PATH)
                 accepting = self._accept_proposal(await read_message(request, Proposal))
                 return create_json_response(await asyncio.shield(accepting))
+            if role == "node" and (request.method, request.path) == ("POST", CATALOG_PATH):
+                check_audience(caller, self._config.member, CATALOG_PATH)
+                if self._label.identity is None:
+                    update = await read_message(request, CatalogUpdate, MAX_CATALOG_BYTES)
+                    self._announced.apply_peer_update(update)
             raise UnavailableError(self._reason)
         except RefbankError as error:
             return create_error_response(error)
@@ -193,7 +207,9 @@ class Gate:
             return False
         self._majority_answered_at = self._majority_answered_at or time.monotonic()
         has_waited = time.monotonic() - self._majority_answered_at > LATE_PEER_WAIT_SECONDS
-        return has_waited or answer_count == len(self._voters)
+        # So may a voter that was added after this bundle was written. A SQLite file would show it.
+        may_have_grown = len(self._voters) == 1 and self._config.metadata == "etcd"
+        return has_waited or (answer_count == len(self._voters) and not may_have_grown)
 
     # Deciding
 
@@ -252,7 +268,8 @@ class Gate:
 
     async def _try_join_cluster(self) -> bool:
         config, own = self._config, self._label.identity
-        reports = await self._poller.collect_reports(self._members, self._create_report())
+        members = [*(self._announced.list_voters() if own is None else ()), *self._members]
+        reports = await self._poller.collect_reports(members, self._create_report())
         if own is None:
             owner = decode_identity(await _read_sqlite_owner(config))
             reports = {key: r for key, r in reports.items() if self._may_follow(r, owner)}
@@ -270,6 +287,8 @@ class Gate:
         if decision.action == "join" and decision.identity is not None:
             is_provisional = own is None or self._label.is_provisional
             await self._join_cluster(decision.identity, is_provisional=is_provisional)
+            if own is None and self._announced.identity == decision.identity:
+                await self._announced.save_catalog()  # With its members, no marker bootstraps.
             return True
         if own is not None and decision.identity is not None:
             self._was_refused = True
@@ -282,7 +301,8 @@ class Gate:
             )
         elif own is None:
             self._set_reason("has an empty disk, and waits for a voting node", logger.info)
-            if self._may_propose(len(reports)) and (identity := await self._propose_identity()):
+            answer_count = sum(voter.node_id in reports for voter in self._voters)
+            if self._may_propose(answer_count) and (identity := await self._propose_identity()):
                 await self._join_cluster(identity, is_provisional=False)
                 return True
         return False

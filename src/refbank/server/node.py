@@ -22,6 +22,11 @@ from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
 from refbank.server.cluster.features import FeatureLevel
+from refbank.server.cluster.member_announcements import (
+    ANNOUNCEMENT_INTERVAL_SECONDS,
+    MemberAnnouncer,
+)
+from refbank.server.cluster.own_removal import OwnRemoval, describe_revocation
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
 from refbank.server.concurrency import run_periodically, start_background_task
@@ -81,7 +86,14 @@ class Node:
             config.data_directory / CATALOG_FILE_NAME, config.members, self.keyring
         )
         self.transport = create_node_transport(config, self.catalog)
-        self.peers = Peers(config.member, self.catalog, self.transport, self.get_state)
+        self._removal = removal = OwnRemoval(
+            config.member,
+            self.keyring.credential.credential_id,
+            self.catalog,
+            config.data_directory,
+        )
+        self.peers = Peers(config.member, self.catalog, self.transport, self.get_state, removal)
+        self._announcer = MemberAnnouncer(self.catalog, self.peers, self.transport)
         has_storage = config.member.group is not None
         self._store = (
             confine_store(open_metadata_store(config, self.catalog.list_members), config)
@@ -172,9 +184,7 @@ class Node:
     @property
     def is_ready(self) -> bool:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
-        # A removed node gets no further heads, so it would serve old versions forever.
-        is_revoked = self.keyring.credential.credential_id in self.catalog.revoked_ids
-        if self.identity.is_superseded or is_revoked:
+        if self.identity.is_superseded or self._removal.is_removed:
             return False
         is_current = self.rejoin is None or self.rejoin.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round
@@ -185,7 +195,7 @@ class Node:
 
     def check_revocation(self, credential: Credential) -> None:
         if credential.credential_id in self.catalog.revoked_ids:
-            raise AuthenticationError(f"credential_id={credential.credential_id!r} is revoked")
+            raise AuthenticationError(describe_revocation(credential.credential_id))
 
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
@@ -207,6 +217,7 @@ class Node:
             is_draining=self.is_draining,
             feature_level=FEATURE_LEVEL,
             has_role=not self.config.member.is_spare,
+            members_revision=self.catalog.members_revision,
         )
 
     def start_draining(self) -> None:
@@ -238,6 +249,7 @@ class Node:
             run_periodically(self.scoring.supervise_threads, 0.5),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
+            run_periodically(self._removal.save_marker, 1.0),
             run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
@@ -250,6 +262,7 @@ class Node:
         if self.rejoin is not None:
             loops += [
                 self.rejoin.run(),
+                run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
                 run_periodically(self.merges.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),

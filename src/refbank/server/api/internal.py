@@ -23,6 +23,8 @@ from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.archive.blob_download import SIZE_HEADER
 from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.cluster.catalog import CatalogUpdate
+from refbank.server.cluster.member_announcements import CATALOG_PATH, MAX_CATALOG_BYTES
+from refbank.server.cluster.member_history import get_members_revision
 from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -46,8 +48,8 @@ class InternalApi:
             Endpoint("GET", IDENTITY_PATH, self.get_identity, NODES),
             Endpoint("GET", "/internal/state", self.get_state, NODES),
             Endpoint("GET", "/internal/report", self.get_report, NODES),
-            Endpoint("GET", "/internal/catalog", self.read_catalog, NODES),
-            Endpoint("POST", "/internal/catalog", self.update_catalog, NODES),
+            Endpoint("GET", CATALOG_PATH, self.read_catalog, NODES),
+            Endpoint("POST", CATALOG_PATH, self.update_catalog, NODES),
             Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
             Endpoint("GET", part_type + "/packs", self.list_packs, NODES),
@@ -92,9 +94,14 @@ class InternalApi:
         return create_json_response(self._node.catalog.create_update((0, 0)))
 
     async def update_catalog(self, request: web.Request) -> web.Response:
-        update = await read_message(request, CatalogUpdate, _MAX_MESSAGE_BYTES)
-        self._node.catalog.apply_peer_update(update)
-        await self._node.catalog.save_revocations()
+        node, update = self._node, await read_message(request, CatalogUpdate, MAX_CATALOG_BYTES)
+        has_diverged = update.after_revision == 0 and node.catalog.diverges_from(update)
+        prevails = has_diverged and (
+            (node.rejoin is not None and node.rejoin.is_stale and "has_quorum" in request.query)
+            or node.peers.has_majority_with(get_members_revision(update.records))
+        )
+        node.catalog.apply_peer_update(update, prevails=prevails)
+        await node.catalog.save_revocations()
         return web.Response()
 
     async def store_blobs(self, request: web.Request) -> web.Response:

@@ -28,6 +28,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import Head, decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.server.concurrency import Signal
 from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
@@ -220,10 +221,17 @@ class Archive:
         head = decode_head(result.records, self.name)
         await self.catch_up(head)
         # A majority of old disks can reuse version numbers while this node is unreachable.
-        if head is not None and head == self._catalog.heads.get(self.name):
+        if head == self._catalog.heads.get(self.name):
             async with self._catch_up_lock:
-                digest = self.store.history.get_manifest_digest(head.version)
-                if digest != head.digest or head.version < indexed_version == self.version:
+                is_ahead = (head.version if head else 0) < indexed_version == self.version
+                if is_ahead:
+                    await skip_lost_versions(self.coordinator, self.name, indexed_version)
+                if head is None:
+                    if is_ahead:
+                        await self._discard_versions(0)
+                elif (
+                    is_ahead or self.store.history.get_manifest_digest(head.version) != head.digest
+                ):
                     await self._extend_history(head.digest)
         return Tail.decode(result.records, self.name)
 

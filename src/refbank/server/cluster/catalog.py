@@ -17,6 +17,7 @@ from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Member, PartType, Tombstone
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
+from refbank.server.cluster.member_history import get_members_revision, have_diverged
 from refbank.server.concurrency import Signal
 from refbank.server.keyring import Keyring
 from refbank.storage.metadata import Record
@@ -54,6 +55,10 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     reported_by: str
     reported_at: float
+
+
+def _may_follow(head: Head | None, earlier: Head) -> bool:
+    return head is not None and (head.version > earlier.version or head.digest == earlier.digest)
 
 
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
@@ -98,6 +103,7 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     after_revision: int
     records: dict[str, Record]
     seal: Seal | None = None  # None in a file of release 0.2.0
+    members_revision: int | None = None  # at `position`; None from a release before 0.5.0
 
 
 class Catalog:
@@ -136,9 +142,13 @@ class Catalog:
     def has_members_record(self) -> bool:
         return keys.MEMBERS in self._records
 
+    @property
+    def members_revision(self) -> int:
+        return get_members_revision(self._records)
+
     def add_removal_listener(self, forget_part_type: Callable[[str], object]) -> None:
-        """Have it called with the name of each part type that is deleted, lost or retired, before
-        any other code sees that change. It must not block."""
+        """Have it called with the name of each part type that is deleted, lost or retired, or
+        whose head is lost, before any other code sees that change. It must not block."""
         self._removal_listeners.append(forget_part_type)
 
     def record_confirmation(self, confirmed_at: float) -> None:
@@ -171,7 +181,11 @@ class Catalog:
             heads = {name: head for name, head in seal.heads.items() if name in names}
             seal = msgspec.structs.replace(seal, heads=heads)
         return CatalogUpdate(
-            position=self.position, after_revision=after, records=records, seal=seal
+            position=self.position,
+            after_revision=after,
+            records=records,
+            seal=seal,
+            members_revision=self.members_revision,
         )
 
     def _create_head_statement(self, part_type: PartType) -> HeadStatement:
@@ -219,8 +233,14 @@ class Catalog:
         if update.after_revision == 0:
             return dict(update.records)
         if update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
-            return self._records | update.records
+            records = self._records | update.records
+            if update.members_revision in (None, get_members_revision(records)):
+                return records
         return None
+
+    def diverges_from(self, update: CatalogUpdate) -> bool:
+        records = self._merge_records(update) or {}
+        return update.position[0] == self.position[0] and have_diverged(self._records, records)
 
     def _verify_update(self, update: CatalogUpdate) -> Seal | None:
         """Return the complete seal at the update's position, if it is valid."""
@@ -232,11 +252,12 @@ class Catalog:
         is_valid = verify_seal(self._keyring.public_key, update.position, records, seal)
         return seal if is_valid else None
 
-    def apply_peer_update(self, update: CatalogUpdate | None) -> None:
+    def apply_peer_update(self, update: CatalogUpdate | None, *, prevails: bool = False) -> None:
         """Like `apply_update`, but only if a storage node has signed the resulting catalog."""
-        if update is None or update.position < self.position or self._merge_records(update) is None:
+        if update is None or self._merge_records(update) is None:
             return
-        if update.position == self.position == self.get_requested_position():
+        is_requested = self.position <= update.position > self.get_requested_position()
+        if not (prevails if self.diverges_from(update) else is_requested):
             return
         seal = self._verify_update(update)
         if seal is None and self._keyring is not None and not self._keyring.trusts_every_node:
@@ -247,7 +268,7 @@ class Catalog:
             self._needs_snapshot = True
             return
         self._needs_snapshot = False
-        self.apply_update(update)
+        self.apply_update(update, prevails=prevails)
         if seal is not None and self.position == update.position:
             self._seal = seal
             self.changed.notify()
@@ -255,19 +276,26 @@ class Catalog:
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
         snapshot = {key: record for key, record in records.items() if key.startswith(keys.CATALOG)}
-        self.apply_update(
-            CatalogUpdate(position=decode_position(snapshot), after_revision=0, records=snapshot)
-        )
+        position = decode_position(snapshot)
+        update = CatalogUpdate(position=position, after_revision=0, records=snapshot)
+        self.apply_update(update, prevails=position > self.position)
 
-    def apply_update(self, update: CatalogUpdate | None) -> None:
-        """Adopt `update` without verifying it: it is from the store or from this node's disk."""
-        if update is None or update.position <= self.position:
+    def apply_update(self, update: CatalogUpdate | None, *, prevails: bool = False) -> None:
+        """Adopt `update` without verifying it: it is from the store or from this node's disk.
+
+        Positions do not order catalogs that have diverged. Between those, `prevails` decides.
+        """
+        if update is None:
+            return
+        has_diverged = self.diverges_from(update)
+        if not (prevails if has_diverged else update.position > self.position):
             return
         identity = decode_identity(update.records)
         if identity and self.identity and identity.cluster_id != self.identity.cluster_id:
             return
         if (records := self._merge_records(update)) is None:
             return
+        is_same_epoch = update.position[0] == self.position[0]
         self._records, self.position, self._seal = records, update.position, None
         if self.has_members_record:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
@@ -279,18 +307,29 @@ class Catalog:
         self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
         level = self._records.get(keys.FEATURE_LEVEL)
         self.feature_level = int(level.value) if level else 0
-        self.heads = self._decode_prefix(keys.HEADS, Head)
+        previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)
         self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
         self.rates = self._decode_prefix(keys.RATES, dict[str, float])
         self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
-        self._announce_removals(previous)
+        # A recovery supersedes its lost heads with higher numbers. Nothing else does.
+        lost_names = {
+            name
+            for name, head in previous_heads.items()
+            if has_diverged or (is_same_epoch and not _may_follow(self.heads.get(name), head))
+        }
+        self._announce_removals(previous, lost_names)
         self.changed.notify()
 
-    def _announce_removals(self, previous: Mapping[str, PartType]) -> None:
+    def _announce_removals(self, previous: Mapping[str, PartType], lost_names: set[str]) -> None:
         for name, old in previous.items():
             new = self.part_types.get(name)
-            if not new or new.part_type_id != old.part_type_id or new.is_retired > old.is_retired:
+            if (
+                not new
+                or new.part_type_id != old.part_type_id
+                or new.is_retired > old.is_retired
+                or name in lost_names
+            ):
                 for forget_part_type in self._removal_listeners:
                     forget_part_type(name)
 

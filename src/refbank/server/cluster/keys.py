@@ -11,6 +11,7 @@ EPOCH = "catalog/epoch"  # raised by disaster recovery, after which revisions ma
 CLUSTER_ID = "catalog/cluster-id"  # never changes; every write is conditional on its value
 IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore adds
 MEMBERS = "catalog/members"
+MEMBER_HISTORY = "catalog/member-history"  # the earlier revisions of MEMBERS; written with it
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
 TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types

@@ -117,6 +117,26 @@ async def update_part_type(
             return updated
 
 
+async def skip_lost_versions(coordinator: Coordinator, name: str, lost_version: int) -> None:
+    """Give the next version of an existing part type a number above `lost_version`."""
+    key, head_key = keys.PART_TYPES + name, keys.HEADS + name
+    while True:
+        snapshot = await coordinator.transact(reads=[key, head_key])
+        head = decode_head(snapshot.records, name)
+        part_type = decode_part_type(snapshot.records, name)
+        if not part_type or (head.next_version if head else part_type.first_version) > lost_version:
+            return
+        if head is None:
+            part_type = msgspec.structs.replace(part_type, first_version=lost_version + 1)
+            puts = {key: msgspec.json.encode(part_type)}
+        else:
+            head = msgspec.structs.replace(head, next_version=lost_version + 1)
+            puts = {head_key: msgspec.json.encode(head)}
+        # Without its lease, a merge that has chosen its number cannot commit.
+        conditions = {k: snapshot.get_revision(k) for k in (key, head_key)}
+        await coordinator.write_catalog(conditions, puts, [keys.LEASES + name, keys.HOLDS + name])
+
+
 async def configure_part_type(
     coordinator: Coordinator,
     part_type: PartType,

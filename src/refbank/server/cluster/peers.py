@@ -3,7 +3,8 @@
 A node exchanges heartbeats with its storage group and with its parents in a tree whose roots are
 the voting nodes. It reports the states of its descendants to each parent, and one parent relays
 those of all nodes to it. Only changes are sent, so traffic per node stays flat in a large cluster.
-A node that lacks a parent also contacts the voting nodes, and one that reaches none, its site.
+A node that lacks a parent also contacts the voting nodes, and one that reaches none, its site and
+the other members in turn.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import asyncio
 import functools
 import logging
 import math
+import random
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
@@ -33,6 +35,7 @@ from refbank.server.cluster.heartbeat_tree import (
     list_descendant_ids,
     list_parents,
 )
+from refbank.server.cluster.own_removal import OwnRemoval
 from refbank.server.concurrency import Signal, SingleFlight
 
 T = TypeVar("T")
@@ -68,6 +71,10 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     feature_level: int = 0  # of its release
     shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
     loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
+    members_revision: int | None = None  # of its catalog; None from a release before 0.5.0
+
+    def knows_members(self, members_revision: int) -> bool:
+        return self.members_revision in (None, members_revision)
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -98,9 +105,10 @@ class Peers:
         catalog: Catalog,
         transport: Transport,
         get_own_state: Callable[[], NodeState],
+        removal: OwnRemoval | None = None,
     ) -> None:
         self.member, self._catalog, self._transport = member, catalog, transport
-        self._get_own_state = get_own_state
+        self._get_own_state, self._removal = get_own_state, removal
         self.own_state_changed = Signal()
         self.has_completed_round = False
         self._direct: dict[str, tuple[NodeState, float]] = {}
@@ -154,6 +162,12 @@ class Peers:
         """Return whether a majority of the voters is live and admitted."""
         voters = self._catalog.list_voters()
         return is_majority(len(self.list_admitted(voters)), len(voters))
+
+    def has_majority_with(self, members_revision: int) -> bool:
+        """Return whether most of the voters that this node knows have that list of members."""
+        states = list(map(self.get_state, self._catalog.list_voters()))
+        count = sum(s is not None and s.members_revision == members_revision for s in states)
+        return is_majority(count, len(states))
 
     def list_writable(self, members: Iterable[Member]) -> list[Member]:
         """Return the admitted `members` whose disks accept writes."""
@@ -230,8 +244,9 @@ class Peers:
                 message=heartbeat,
                 timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
             )
-        except RefbankError:
+        except RefbankError as error:
             self._uplinks.pop(node_id, None)
+            self._record_outcome(member, error)
             return
         if member.is_scoring_only and reply.state.node_id != node_id:
             self._uplinks.pop(node_id, None)
@@ -240,6 +255,7 @@ class Peers:
         self._direct[reply.state.node_id] = (reply.state, time.monotonic())
         self._catalog.apply_peer_update(reply.catalog)
         is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
+        is_applied &= reply.state.knows_members(self._catalog.members_revision)
         if reply.catalog_age_seconds is not None and is_applied:
             self._catalog.record_confirmation(sent_at - reply.catalog_age_seconds)
         if reply.reaches_voter and reply.descendants_cursor:
@@ -251,6 +267,11 @@ class Peers:
             self._uplinks.pop(node_id, None)
         if has_changed or (reply.relayed and reply.relayed.values):
             self._update_tables()
+        self._record_outcome(member, None)
+
+    def _record_outcome(self, member: Member, error: RefbankError | None) -> None:
+        if self._removal is not None:
+            self._removal.record_heartbeat(member, error, self._reaches_voter)
 
     def _start_exchanges(self, *, with_site: bool) -> list[asyncio.Task[None]]:
         own, members = self.member, self._catalog.list_members()
@@ -259,6 +280,8 @@ class Peers:
         if not uplink_ids <= self._uplinks.keys():
             uplink_ids.update(voter.node_id for voter in self._catalog.list_voters())
         self._uplinks = {key: cursor for key, cursor in self._uplinks.items() if key in uplink_ids}
+        # Any member may know voters that this node does not, or that it has been removed.
+        sampled = random.choice(members)
         return [
             self._exchanges.start_task(
                 m.node_id, functools.partial(self._exchange_heartbeat, m, m.node_id in uplink_ids)
@@ -267,7 +290,7 @@ class Peers:
             if m.node_id != own.node_id
             if m.node_id in uplink_ids
             or self._is_direct_peer(m)
-            or (with_site and m.site == own.site)
+            or (with_site and (m.site == own.site or m is sampled))
         ]
 
     async def send_heartbeats(self) -> None:

@@ -19,7 +19,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
-from refbank.server.concurrency import log_failure
+from refbank.server.concurrency import log_failure, run_periodically
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.cluster import EtcdCluster, RaftMember
 from refbank.server.etcd.failures import (
@@ -345,11 +345,17 @@ class EtcdMember:
         # etcd must run to have its database compared, but must not answer clients until it matches.
         async with open_tls_proxy(
             config.listen_host, port, etcd.client_socket_path, context, self._is_allowed
-        ):
+        ) as close_refused_connections:
             set_admitted(True)
-            while True:
-                await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
-                await self._wait_until_verified(etcd)
+            await run_until_first_ends(
+                run_periodically(close_refused_connections, 1.0), self._repeat_verification(etcd)
+            )
+        raise AssertionError("the loops never return")
+
+    async def _repeat_verification(self, etcd: EtcdProcess) -> None:
+        while True:
+            await asyncio.sleep(VERIFICATION_INTERVAL_SECONDS)
+            await self._wait_until_verified(etcd)
 
     async def _wait_until_verified(self, etcd: EtcdProcess) -> None:
         async def verify_member() -> None:

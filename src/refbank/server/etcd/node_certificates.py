@@ -83,7 +83,8 @@ class NodeCertificates:
                 await self._read_served_key(member.node_id, url)
 
     def _is_known_key(self, digest: str) -> bool:
-        return any(digest in digests for digests in self._digests.values())
+        node_ids = {self._config.node_id, *(member.node_id for member in self._get_members())}
+        return any(digest in self._digests.get(node_id, ()) for node_id in node_ids)
 
     async def is_node_certificate(self, encoded_certificate: bytes) -> bool:
         """The caller has verified the DER certificate, and that the client holds its key."""

@@ -53,24 +53,27 @@ async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
 @contextlib.asynccontextmanager
 async def open_tls_proxy(
     host: str, port: int, socket_path: Path | str, context: ssl.SSLContext, is_allowed: IsAllowed
-) -> AsyncIterator[None]:
-    writers: set[asyncio.StreamWriter] = set()
+) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Yield a function that closes the connections whose certificates are no longer allowed."""
+    writers: dict[asyncio.StreamWriter, bytes | None] = {}  # with the certificate, once allowed
 
     async def forward_connection(
         reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        writers.add(writer)
+        writers[writer] = None
         with contextlib.closing(writer), contextlib.suppress(OSError):
             # A handshake may complete after the listener has closed.
             if server.is_serving() and not writer.is_closing():
                 await serve_connection(reader, writer)
-        writers.remove(writer)
+        del writers[writer]
 
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # A client that loses power never closes its connection.
         with contextlib.suppress(OSError):
             writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        if await is_allowed(writer.get_extra_info("ssl_object").getpeercert(binary_form=True)):
+        certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        if await is_allowed(certificate):
+            writers[writer] = certificate
             etcd_reader, etcd_writer = await asyncio.open_unix_connection(str(socket_path))
             await asyncio.gather(
                 _copy_stream(reader, etcd_writer), _copy_stream(etcd_reader, writer)
@@ -80,9 +83,15 @@ async def open_tls_proxy(
             if not writer.is_closing():
                 writer.write(_REFUSAL)
 
+    async def close_refused_connections() -> None:
+        for certificate in set(filter(None, writers.values())):
+            if not await is_allowed(certificate):
+                for writer in [w for w, other in writers.items() if other == certificate]:
+                    writer.transport.abort()
+
     server = await asyncio.start_server(forward_connection, host, port, ssl=context)
     try:
-        yield
+        yield close_refused_connections
     finally:
         server.close()
         for writer in writers:

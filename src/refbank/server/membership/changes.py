@@ -15,6 +15,7 @@ from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
+from refbank.server.cluster.member_history import encode_member_history
 from refbank.server.config import format_etcd_urls
 from refbank.server.etcd.cluster import EtcdCluster
 from refbank.server.rejoin.exchange import ProgressExchange
@@ -89,11 +90,17 @@ class Membership:
     ) -> None:
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
-            snapshot = await self._metadata.transact(reads=[*checked_keys, keys.PART_TYPES])
+            snapshot = await self._metadata.transact(
+                reads=[*checked_keys, keys.MEMBER_HISTORY, keys.PART_TYPES]
+            )
             members = self.decode_members(snapshot)
             if (changed := await change(members, snapshot)) == members:
                 return
-            puts = {keys.MEMBERS: msgspec.json.encode(changed), keys.CATALOG_CHANGED: b"1"}
+            puts = {
+                keys.MEMBERS: msgspec.json.encode(changed),
+                keys.MEMBER_HISTORY: encode_member_history(snapshot.records),
+                keys.CATALOG_CHANGED: b"1",
+            }
             removed = [m for m in members if m.group is not None and m not in changed]
             puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
             result = await self._metadata.transact(

@@ -32,6 +32,7 @@ from refbank.server.etcd.member import EtcdMember
 from refbank.server.etcd.node_certificates import KEY_DIGESTS_PATH, NodeCertificates
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.verification import DIGEST_PATH
+from refbank.server.identity.poller import LATE_PEER_WAIT_SECONDS
 from refbank.server.membership.changes import REPAIR_PATH, Membership
 from refbank.server.rejoin.exchange import EXCHANGE_PATH, ProgressExchange
 from refbank.server.rejoin.progress import Progress, StaleDiskError
@@ -107,6 +108,10 @@ class Rejoin:
         return self._is_checked and self._exchange.staleness is None
 
     @property
+    def is_stale(self) -> bool:
+        return self._exchange.staleness is not None
+
+    @property
     def is_admitted(self) -> bool:
         """Whether the node votes and counts toward blob majorities."""
         return self._exchange.is_admitted and self._exchange.staleness is None
@@ -177,6 +182,10 @@ class Rejoin:
         if self._sqlite_check is not None:  # The status names an outdated file without a peer too.
             with contextlib.suppress(UnavailableError, OSError):
                 await self._sqlite_check.check_file()
+        is_only_voter = not any(peer.is_voter for peer in self._exchange.list_peers())
+        if self._etcd_member is not None and is_only_voter and not state.may_bootstrap:
+            # The disk may predate the other voters, which then call this node.
+            await asyncio.sleep(LATE_PEER_WAIT_SECONDS)
         await self._exchange.wait_until_recorded(boot_id)
         trigger_failpoint("admission-after-boot-record")
         await retry_until_available("checking the metadata file", self._check_sqlite_file)

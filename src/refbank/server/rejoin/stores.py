@@ -13,7 +13,7 @@ from refbank.server.identity.label import load_identity
 from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore
 from refbank.storage.sqlite_guard import RevisionMarks
-from refbank.storage.sqlite_store import SqliteStore
+from refbank.storage.sqlite_process import DetachedSqliteStore
 
 GetMembers = Callable[[], Sequence[Member]]
 
@@ -39,7 +39,7 @@ def create_revision_marks(config: NodeConfig) -> RevisionMarks:
 def open_metadata_store(config: NodeConfig, get_members: GetMembers) -> MetadataStore:
     if config.metadata == "sqlite":
         assert config.sqlite_file is not None
-        return SqliteStore(config.sqlite_file, create_revision_marks(config))
+        return DetachedSqliteStore(config.sqlite_file, create_revision_marks(config))
     return EtcdStore(
         lambda: list_etcd_endpoints(config.node_id, get_members()), create_ssl_context(config)
     )

@@ -1,0 +1,80 @@
+"""A node's SQLite connections are in a process that a pause of the node does not stop."""
+
+import concurrent.futures
+import contextlib
+import fcntl
+import itertools
+import threading
+
+import numpy as np
+import psutil
+import pytest
+
+from refbank import Client
+from refbank.errors import UnavailableError
+from refbank.server.config import read_node_config
+from refbank.server.rejoin.stores import open_metadata_store
+from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
+
+
+def is_locked(wal_path):
+    with wal_path.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def list_store_processes(path):
+    processes = []
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error):
+            if "refbank.storage.sqlite_process" in process.cmdline():
+                processes += [process] * any(f.path == str(path) for f in process.open_files())
+    return processes
+
+
+def test_node_that_is_paused_within_a_write_blocks_no_other(tmp_path):
+    wal_path, stop_event = tmp_path / "metadata.sqlite-wal", threading.Event()
+    with (
+        LocalCluster(tmp_path, 3) as cluster,
+        Client(cluster.endpoints[:1], cluster.admin_token) as paused_client,
+        Client(cluster.endpoints[1:], cluster.admin_token) as client,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        contextlib.ExitStack() as stack,
+    ):
+
+        def create_credentials():
+            for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+                with contextlib.suppress(UnavailableError):
+                    paused_client.create_credential("reader", f"r{index}", timeout_seconds=5)
+
+        client.create_part_type("a", 4, 1000)
+        executor.submit(create_credentials)
+        stack.callback(stop_event.set)
+        for sequence in range(1, 9):
+            while not is_locked(wal_path):
+                pass
+            cluster.pause_node(0)
+            options = {"station_id": "s", "sequence": sequence, "skip_review": True}
+            receipt = client.submit_contribution("a", np.full((1, 4), sequence), **options)
+            if sequence == 8:
+                client.wait_until_published(receipt, timeout_seconds=180)
+            cluster.resume_node(0)
+        assert client.get_manifest("a").row_count == 8
+    wait_until(lambda: not list_store_processes(tmp_path / "metadata.sqlite"))
+
+
+async def test_killed_process_fails_one_call_and_is_started_again(tmp_path):
+    with contextlib.closing(LocalCluster(tmp_path, 1)) as cluster:
+        store = open_metadata_store(read_node_config(cluster.get_config_path(0)), list)
+    await store.transact(puts={"key": b"1"})
+    (process,) = list_store_processes(tmp_path / "metadata.sqlite")
+    process.kill()
+    with pytest.raises(UnavailableError, match="the process for the metadata file"):
+        await store.transact(puts={"key": b"2"})
+    assert (await store.transact(reads=["key"])).records["key"].value == b"1"
+    await store.close()
+    assert not (tmp_path / "metadata.sqlite-wal").exists()

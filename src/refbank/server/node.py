@@ -29,6 +29,7 @@ from refbank.server.cluster.member_announcements import (
 from refbank.server.cluster.own_removal import OwnRemoval, describe_revocation
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
+from refbank.server.cluster.witness_wait import WAIT_STEP_SECONDS, WitnessWait
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
@@ -38,6 +39,7 @@ from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
+from refbank.server.ingest.head_witness import HeadWitness
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ingest.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.ingest.rollbacks import Rollbacks
@@ -121,6 +123,14 @@ class Node:
             )
         )
 
+        is_first_start = self.rejoin is not None and self.rejoin.may_bootstrap
+        self._witness_wait = WitnessWait(
+            self.catalog,
+            self.peers,
+            is_waiting=config.member.is_voter and not is_first_start,
+            has_shared_store=config.metadata == "sqlite",
+        )
+
         placement = Placement(self.catalog, self.peers)
         self._last_state_path = config.data_directory / "last-state-1"  # 1 is the format version
         placement.restore_own_state(self._last_state_path)
@@ -165,7 +175,9 @@ class Node:
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
         )
-        self.merges = MergeScheduler(services, self.archives, self.backlog, self.disk)
+        self.merges = MergeScheduler(
+            services, self.archives, self.backlog, self.disk, self._witness_wait
+        )
         self._compactor = Compactor(
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
@@ -218,6 +230,7 @@ class Node:
             feature_level=FEATURE_LEVEL,
             has_role=not self.config.member.is_spare,
             members_revision=self.catalog.members_revision,
+            awaits_witnesses=self._witness_wait.is_waiting,
         )
 
     def start_draining(self) -> None:
@@ -274,6 +287,11 @@ class Node:
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
                 run_periodically(self.reporter.publish_demands, 3.0),
             ]
+        if self.config.member.is_voter:
+            loops.append(run_periodically(self._witness_wait.advance_wait, WAIT_STEP_SECONDS))
+        else:
+            witness = HeadWitness(self.catalog, peers)
+            loops.append(run_periodically(witness.present_heads, 1.0, changed))
 
         async def run_loops() -> None:
             async with asyncio.TaskGroup() as group:

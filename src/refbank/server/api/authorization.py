@@ -14,6 +14,7 @@ from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
 from refbank.server.identity.poller import IDENTITY_PATH
+from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
 from refbank.server.keyring import Caller
 from refbank.server.problems import list_problems
 
@@ -25,11 +26,13 @@ RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 _SCORING_PATHS = frozenset(
     {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
 )
-# All that a scoring-only node may call with its own credential. None changes stored data.
+# All that a scoring-only node may call with its own credential. None changes stored data, except
+# that a head which the cluster has signed and lost records a rollback.
 SCORER_CALLS = frozenset(
     {
         ("POST", HEARTBEAT_PATH),
         ("POST", BATCH_PATH),
+        ("POST", HEAD_CHECKS_PATH),
         *(("GET", path) for path in _SCORING_PATHS),
         ("GET", IDENTITY_PATH),
         ("GET", "/internal/state"),

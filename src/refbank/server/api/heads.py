@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
+
 from aiohttp import web
 
-from refbank.errors import UnavailableError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import MAX_JSON_BYTES, validate_name
@@ -15,7 +18,9 @@ from refbank.server.api.requests import (
     read_body,
     read_message,
 )
-from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, PART_TYPE, Endpoint
+from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, Endpoint
+from refbank.server.cluster.member_announcements import MAX_CATALOG_BYTES
+from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
 from refbank.server.ingest.rollbacks import read_own_statement
 from refbank.server.node import Node
 
@@ -28,6 +33,7 @@ class HeadApi:
         return [
             Endpoint("GET", PART_TYPE + "/signed-head", self.get_signed_head, EVERYONE),
             Endpoint("POST", PART_TYPE + "/head-checks", self.check_signed_head, CONTRIBUTORS),
+            Endpoint("POST", HEAD_CHECKS_PATH, self.check_node_heads, NODES),
         ]
 
     async def get_signed_head(self, request: web.Request) -> web.Response:
@@ -45,13 +51,32 @@ class HeadApi:
             members = catalog.list_group(part_type.group) if part_type else catalog.list_voters()
             body = await read_body(request, MAX_JSON_BYTES)
             return await forward_request(node, request, node.peers.list_admitted(members), body)
+        head = await read_message(request, SignedHead)
+        return create_json_response(await self._check_head(request, name, head))
+
+    async def _check_head(self, request: web.Request, name: str, head: SignedHead) -> HeadCheck:
+        node = self._node
         statement = read_own_statement(
-            await read_message(request, SignedHead),
+            head,
             [key.public_key for key in node.keyring.private_keys],
-            get_cluster_id(catalog.identity),
+            get_cluster_id(node.catalog.identity),
             name,
         )
         if statement is None:
-            return create_json_response(HeadCheck(outcome="obsolete"))
-        subject = request[CREDENTIAL_KEY].subject
-        return create_json_response(await node.rollbacks.check_head(statement, subject))
+            return HeadCheck(outcome="obsolete")
+        return await node.rollbacks.check_head(statement, request[CREDENTIAL_KEY].subject)
+
+    async def check_node_heads(self, request: web.Request) -> web.Response:
+        """Check another node's heads of the part types of this node's storage group."""
+        node, catalog = self._node, self._node.catalog
+        heads = await read_message(request, list[tuple[str, SignedHead]], MAX_CATALOG_BYTES)
+        if node.rejoin is None or not node.is_admitted:
+            raise UnavailableError(f"node {node.config.node_id} is no admitted storage node")
+        for name, head in heads:
+            await asyncio.sleep(0)  # Each signature takes 0.1 ms.
+            part_type = catalog.part_types.get(name)
+            is_in_group = part_type is None or part_type.group == node.peers.member.group
+            if is_in_group and head != catalog.get_signed_head(name):
+                with contextlib.suppress(NotFoundError):  # The part type was deleted.
+                    await self._check_head(request, name, head)
+        return web.Response()

@@ -1,8 +1,8 @@
 """Detects that the whole cluster has gone back in time, as after snapshots of all nodes.
 
-No node can notice that. A station can prove it with a head that this cluster signed and that a
-quorum no longer has. The proof is a catalog record, on whose absence every acknowledgement and
-commit of the part type is conditional. Only a recovery removes it.
+No restored node can notice that. A station or another node can prove it with a head that this
+cluster signed and that a quorum no longer has. The proof is a catalog record, on whose absence
+every acknowledgement and commit of the part type is conditional. Only a recovery removes it.
 """
 
 from __future__ import annotations

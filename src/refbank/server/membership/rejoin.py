@@ -108,6 +108,10 @@ class Rejoin:
         return self._is_checked and self._exchange.staleness is None
 
     @property
+    def may_bootstrap(self) -> bool:
+        return self._state_file.state.may_bootstrap
+
+    @property
     def is_stale(self) -> bool:
         return self._exchange.staleness is not None
 

@@ -12,6 +12,7 @@ from refbank.protocol.messages import Member
 from refbank.server.admission.backlog import Backlog, PendingWork
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
+from refbank.server.cluster.witness_wait import WitnessWait
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
@@ -24,9 +25,14 @@ _MAX_RETRY_SECONDS = 120.0
 
 class MergeScheduler:
     def __init__(
-        self, services: MergeServices, archives: Archives, backlog: Backlog, disk: DiskMonitor
+        self,
+        services: MergeServices,
+        archives: Archives,
+        backlog: Backlog,
+        disk: DiskMonitor,
+        witness_wait: WitnessWait,
     ) -> None:
-        self._disk = disk
+        self._disk, self._witness_wait = disk, witness_wait
         self._services, self._archives, self._backlog = services, archives, backlog
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
@@ -45,7 +51,11 @@ class MergeScheduler:
 
     def _should_start(self, name: str, work: PendingWork) -> bool:
         part_type = self._catalog.part_types.get(name)
-        if part_type is None or name in self._catalog.rollbacks:
+        if (
+            part_type is None
+            or name in self._catalog.rollbacks
+            or not self._witness_wait.may_publish
+        ):
             return False
         group = self._catalog.list_group(part_type.group)
         pending_bytes = 4 * part_type.dimension * work.tail.row_count

@@ -25,20 +25,27 @@ _READ_TIMEOUT_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
+def list_bundle_configs(parent_directory: Path, config: NodeConfig) -> list[NodeConfig]:
+    """Return the readable bundles whose data directories hold no other cluster than `config`'s."""
+    configs, identity = [], load_identity(config)
+    for path in sorted(parent_directory.glob("*/node.toml")):
+        with contextlib.suppress(RefbankError, OSError):
+            if belongs_to_cluster((other := read_node_config(path)).data_directory, identity):
+                configs.append(other)
+    return configs
+
+
 def list_data_directories(config: NodeConfig) -> dict[str, Path]:
     """Return, by node ID, the data directory of each node that shares the SQLite file.
 
     Directories that hold the state of another cluster are omitted.
     """
     assert config.sqlite_file is not None
-    sqlite_file, directories = config.sqlite_file.resolve(), {}
-    identity = load_identity(config)
-    for path in sorted(config.sqlite_file.parent.glob("nodes/*/node.toml")):
-        with contextlib.suppress(RefbankError, OSError):
-            other = read_node_config(path)
-            is_sharing = other.sqlite_file and other.sqlite_file.resolve() == sqlite_file
-            if is_sharing and belongs_to_cluster(other.data_directory, identity):
-                directories[other.node_id] = other.data_directory
+    directories = {
+        other.node_id: other.data_directory
+        for other in list_bundle_configs(config.sqlite_file.parent / "nodes", config)
+        if other.sqlite_file and other.sqlite_file.resolve() == config.sqlite_file.resolve()
+    }
     return directories | {config.node_id: config.data_directory}
 
 

@@ -85,7 +85,7 @@ def test_bad_input_or_a_missing_calibration_never_passes(line):
         verdict = station.inspect_part(part)
         assert (verdict.outcome, verdict.score, verdict.threshold) == ("not_inspected", 0, None)
         assert "calibrate_threshold" in verdict.reason
-        station.calibrate_threshold(line.sample_parts(99))
+        station.calibrate_threshold([line.sample_patches(80) for _ in range(99)])
         assert station.inspect_part(part).outcome == "pass"
         with_nan = part.copy()
         with_nan[7, 1] = np.nan

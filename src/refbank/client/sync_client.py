@@ -21,6 +21,7 @@ from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
 from refbank.protocol.heads import read_head_key
 from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.messages import Credential
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -124,6 +125,10 @@ class Client:
 
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
         return self._async_client.get_confirmation_time(part_type, version)
+
+    def get_credential(self) -> Credential:
+        """Return the credential that the token names. Nothing is verified."""
+        return read_claims(self._token)
 
     def check_replica_right(self, part_type: str) -> None:
         """Raise AuthenticationError unless the token says that it may replicate `part_type`."""

@@ -12,6 +12,7 @@ from refbank.protocol.limits import MAX_SEQUENCE
 REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
 MAX_REPORTED_ID_COUNT = 20
+MAX_REPORT_BYTES = 4096
 # The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
 # a contribution.
 UNKNOWN_RESIDUAL_RADIUS = 1e30
@@ -36,6 +37,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     version: _Version | None = None  # the station's floor
     part_type_id: Annotated[str, Meta(max_length=100)] | None = None
     needs_recalibration: bool = False
+    has_young_bank: bool = False  # as its calibration parts show
     has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
     scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None

@@ -161,9 +161,18 @@ def find_station_problems(
         yield Problem(
             kind="station_needs_recalibration",
             subject=subject,
-            message=f"The threshold of station {received.station_id} on {part_type} is capped, so "
-            "it may reject normal parts. Review the recent contributions and retractions, then "
-            "call calibrate_threshold with current normal parts.",
+            message=f"The threshold of station {received.station_id} on {part_type} is capped, or "
+            "its calibration parts are corrupt, so it may reject normal parts. Review the recent "
+            "contributions and retractions, then call calibrate_threshold with current normal "
+            "parts.",
+        )
+    if received.report.has_young_bank:
+        yield Problem(
+            kind="station_young_bank",
+            subject=subject,
+            message=f"The bank of {part_type} lacks patches of many calibration parts of station "
+            f"{received.station_id}, so that station may pass defects or reject normal parts. "
+            "Approve more parts there; its threshold then recovers by itself.",
         )
     yield from _find_defect_problems(part_type, received)
     if received.report.has_shift:

@@ -125,6 +125,7 @@ class Components:
                 self.reports.request_report,
             )
             self.known_defects = KnownDefects(directory, self.reports.request_report)
+            stack.callback(self.known_defects.close)
             self.state_reader = StateReader(
                 station_id=station_id,
                 audit=self.audit,

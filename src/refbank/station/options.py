@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import numbers
 from dataclasses import dataclass
 
 from refbank.errors import InvalidInputError
@@ -11,6 +12,7 @@ from refbank.system.cores import count_available_cores
 
 _MAX_DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 1024
+_MAX_TIMEOUT_SECONDS = 1e6  # Larger values overflow the timed waits of some platforms.
 _LIMIT_NAMES = (
     "replica_memory_bytes",
     "disk_budget_bytes",
@@ -68,3 +70,10 @@ def resolve_thread_count(thread_count: int | None) -> int:
             f"thread_count={thread_count!r}; expected an integer from 1 to {_MAX_THREAD_COUNT}"
         )
     return int(thread_count)
+
+
+def validate_timeout(timeout_seconds: object) -> float:
+    """Return a Python float, since the timers and the protocol accept no NumPy scalar."""
+    if not isinstance(timeout_seconds, numbers.Real) or math.isnan(timeout_seconds):
+        raise InvalidInputError(f"timeout_seconds={timeout_seconds!r:.80}; expected a number")
+    return min(float(timeout_seconds), _MAX_TIMEOUT_SECONDS)

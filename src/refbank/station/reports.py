@@ -8,9 +8,50 @@ import secrets
 import threading
 from collections.abc import Callable
 
-from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport
+import msgspec
+
+from refbank.errors import AuthenticationError, UnavailableError
+from refbank.protocol.messages import Credential
+from refbank.protocol.stations import (
+    MAX_REPORT_BYTES,
+    REPORT_INTERVAL_SECONDS,
+    ReceivedReport,
+    StationReport,
+)
 
 logger = logging.getLogger(__name__)
+
+
+def check_report_right(credential: Credential, station_id: str) -> None:
+    """The status could never show a station whose reports the nodes refuse."""
+    if credential.role != "admin" and (credential.role, credential.subject) != (
+        "station",
+        station_id,
+    ):
+        raise AuthenticationError(
+            f"the credential of {credential.role} {credential.subject!r} may not act as "
+            f"station_id={station_id!r}; correct station_id, or use the credential from `refbank "
+            f"credential create {station_id}`"
+        )
+
+
+def truncate_report(report: StationReport) -> StationReport:
+    """Shorten `passing_defects` from its end until the nodes accept the report's size.
+
+    Repeated contribution IDs go first, then the other ones, and then whole defects.
+    """
+    defects = list(report.passing_defects)
+    while len(msgspec.json.encode(report)) > MAX_REPORT_BYTES and len(defects) > 1:
+        mentions = [(i, key) for i, item in enumerate(defects) for key in item.contribution_ids]
+        first_indices = {key: index for index, key in reversed(mentions)}
+        if removable := [(i != first_indices[key], i, key) for i, key in mentions if i > 0]:
+            _, index, removed_id = max(removable)
+            kept_ids = tuple(key for key in defects[index].contribution_ids if key != removed_id)
+            defects[index] = msgspec.structs.replace(defects[index], contribution_ids=kept_ids)
+        else:
+            defects.pop()
+        report = msgspec.structs.replace(report, passing_defects=tuple(defects))
+    return report
 
 
 class ReportSender:
@@ -55,7 +96,8 @@ class ReportSender:
             try:
                 received, has_failed = self._send_report(self._session_id), False
             except Exception as error:  # The thread must outlive any failure of one report.
-                logger.info("the cluster has not received the station's report: %r", error)
+                level = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING
+                logger.log(level, "the cluster has not received the station's report: %r", error)
                 has_failed = True
                 continue
             if received.has_concurrent_session and not self.has_concurrent_session:

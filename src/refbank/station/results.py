@@ -53,7 +53,7 @@ class KnownDefectState:
     would_pass: bool
     contribution_ids: list[str]  # whose rows cover its worst patches; none if the threshold rose
     is_overridden: bool
-    is_corrupt: bool  # Its file is, so it cannot be checked.
+    is_corrupt: bool  # Its file is corrupt or missing, so it cannot be checked.
 
     def blocks_passes(self) -> bool:
         return self.is_corrupt or (self.would_pass and not self.is_overridden)

@@ -28,7 +28,7 @@ from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.reports import ReportSender
+from refbank.station.reports import ReportSender, truncate_report
 from refbank.station.results import HeldUpload, StationState
 
 _REPORT_TIMEOUT_SECONDS = 2.0
@@ -68,7 +68,7 @@ class StateReader:
         threshold, rates = self.calibrator.threshold, self.outcomes.compute_rates()
         if not is_closed:
             bank = dataclasses.replace(self.bank, timeout_seconds=_REPORT_TIMEOUT_SECONDS)
-            self.known_defects.check_newest_version(bank, threshold)
+            self.known_defects.check_newest_version(bank, self.calibrator)
         defects = [
             ReportedDefect(state.defect_id, tuple(state.contribution_ids), state.is_overridden)
             for state in self.known_defects.list_states()
@@ -82,6 +82,7 @@ class StateReader:
             part_type_id=self.bank.part_type_id,
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),
+            has_young_bank=bool(threshold and threshold.calibration.has_young_bank),
             has_shared_id=self.has_foreign_uploads(),
             scoring=choice.paths[0],
             scoring_reason=choice.reason[:MAX_REASON_LENGTH],
@@ -98,7 +99,10 @@ class StateReader:
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
         )
         return client.send_station_report(
-            self.bank.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
+            self.bank.part_type,
+            self.station_id,
+            truncate_report(report),
+            timeout_seconds=_REPORT_TIMEOUT_SECONDS,
         )
 
     def _compute_contribution_id(self, entry: OutboxEntry) -> str:

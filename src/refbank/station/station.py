@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
+import dataclasses
 import logging
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Self
 
@@ -26,6 +28,7 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import RetractionRequest
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
+from refbank.station.calibration.calibrator import CalibrationOptions
 from refbank.station.calibration.part_shapes import convert_to_part
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.components import Components
@@ -34,9 +37,12 @@ from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.options import (
     StationOptions,
     resolve_thread_count,
+    validate_timeout,
 )
 from refbank.station.replica.status import ScoringMode
+from refbank.station.reports import check_report_right
 from refbank.station.results import StationState, Verdict
+from refbank.station.running_calls import RunningCalls
 from refbank.vectors import convert_to_rows, quote_shape
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -85,7 +91,7 @@ class Station:
         `replica_memory_bytes`, and otherwise reads them from the disk. Its codes always stay.
         `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
-        count of the smallest calibration part.
+        count of the smallest accepted calibration part.
         A recalibration in the background raises the threshold by at most `max_threshold_increase`,
         as a share of its lowest value since `calibrate_threshold`.
         No part passes on a version whose last confirmation as the head is unknown or older than
@@ -120,8 +126,9 @@ class Station:
             trust_stored_version=trust_stored_version,
             adopt_cluster_id=adopt_cluster_id,
         )
+        check_report_right(client.get_credential(), station_id)
         self._clock, self._sync_lock = clock, threading.Lock()
-        self._process_id = os.getpid()
+        self._process_id, self._calls = os.getpid(), RunningCalls()
         self._components = Components(client, Path(state_directory).absolute(), options, clock)
 
     def __enter__(self) -> Self:
@@ -131,10 +138,11 @@ class Station:
         self.close()
 
     def close(self) -> None:
-        """Wait for a running sync, then release the state directory. The client stays open."""
+        """Wait for running calls, then release the state directory. The client stays open."""
         if os.getpid() != self._process_id:  # The parent process still uses the state.
             return
         self._components.mark_closed()
+        self._calls.wait_for_other_threads()
         with self._sync_lock:
             self._components.close()
 
@@ -143,6 +151,12 @@ class Station:
             raise InvalidInputError("this Station belongs to a parent process; create a new one")
         if self._components.is_closed:
             raise InvalidInputError("this Station is closed")
+
+    @contextlib.contextmanager
+    def _keep_open(self) -> Iterator[None]:
+        with self._calls.track_call():
+            self._check_open()
+            yield
 
     def wait_until_ready(self, timeout_seconds: float = 300.0) -> None:
         """Return once the chosen path can score, or raise the reason why it cannot.
@@ -201,7 +215,7 @@ class Station:
         with self._sync_lock:
             self._check_open()
             try:
-                bank = components.get_sync_bank(timeout_seconds)
+                bank = components.get_sync_bank(validate_timeout(timeout_seconds))
                 return components.synchronizer.withdraw_batch(bank, batch_id, reason)
             finally:
                 components.reports.request_report()
@@ -219,7 +233,7 @@ class Station:
         self._check_open()  # A forked child may have inherited the lock while it was held.
         with self._sync_lock:
             self._check_open()
-            bank = components.get_sync_bank(timeout_seconds)
+            bank = components.get_sync_bank(validate_timeout(timeout_seconds))
             receipts = components.synchronizer.sync_contributions(
                 bank, components.paths.get_local_manifest
             )
@@ -238,6 +252,7 @@ class Station:
         false_reject_rate: float = 0.01,
         *,
         exclude_outliers: bool = True,
+        allow_young_bank: bool = False,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> Calibration:
         """Set the threshold from normal parts that were never approved into the bank.
@@ -247,15 +262,19 @@ class Station:
         the background on each new version. `timeout_seconds` applies to each request.
         Parts that score far above the others, or are unlike them, are set aside and listed in
         `outlier_indices`. Pass `exclude_outliers=False` once a person has found them normal.
+        A bank that still lacks patches of many of the parts raises InvalidInputError, since the
+        threshold would pass defects. Approve more parts, or pass `allow_young_bank=True`.
         """
-        dimension = self._prepare_calibration(timeout_seconds)
+        options = create_message(
+            CalibrationOptions,
+            false_reject_rate=false_reject_rate,
+            exclude_outliers=exclude_outliers,
+            allow_young_bank=allow_young_bank,
+            timeout_seconds=validate_timeout(timeout_seconds),
+        )
+        dimension = self._prepare_calibration(options.timeout_seconds)
         return self._components.calibrator.calibrate_threshold(
-            normal_parts,
-            dimension,
-            self._components.options.min_patch_count,
-            false_reject_rate,
-            exclude_outliers,
-            timeout_seconds,
+            normal_parts, dimension, self._components.options.min_patch_count, options
         )
 
     def _prepare_calibration(self, timeout_seconds: float) -> int:
@@ -284,23 +303,27 @@ class Station:
 
         It must be of this part type and extractor, and unless `allow_other_station`, of this ID.
         """
-        components = self._components
+        components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
+        if allow_other_station not in (False, True):  # The text "false" would be true.
+            raise InvalidInputError(
+                f"allow_other_station={allow_other_station!r:.80}; expected True or False"
+            )
         dimension = self._prepare_calibration(timeout_seconds)
         with calibration_export.open_export(
             Path(file) if isinstance(file, str) else file
         ) as export:
             properties, imported = components.database.read_properties(), export.header.calibration
             calibration_export.check_origin(export.header, properties, allow_other_station)
-            for defect in export.read_defects():  # first, so that no part passes without them
-                components.known_defects.import_defect(*defect)
-            return components.calibrator.calibrate_threshold(
-                export.read_parts(),
-                dimension,
-                components.options.min_patch_count,
-                imported.false_reject_rate,
-                imported.exclude_outliers,
-                timeout_seconds,
-                imported,
+            with self._keep_open():
+                for defect in export.read_defects():  # first, so that no part passes without them
+                    components.known_defects.import_defect(*defect)
+            cluster_bank = dataclasses.replace(
+                components.bank,
+                scorer=components.paths.cluster_scorer,
+                timeout_seconds=timeout_seconds,
+            )
+            return components.calibrator.import_calibration(
+                export.read_parts(), dimension, imported, cluster_bank
             )
 
     def inspect_part(
@@ -321,24 +344,27 @@ class Station:
         """
         components = self._components
         valid_part_id = None
-        try:
-            self._check_open()
-            valid_part_id = validate_part_id(part_id)
-            part = convert_to_part(patches, "patches")
-            with quote_shape(part.shape, "patches"):
-                verdict = components.inspector.inspect_part(
-                    part, top_count, above_threshold_only, timeout_seconds
+        with self._calls.track_call():
+            try:
+                self._check_open()
+                valid_part_id = validate_part_id(part_id)
+                part = convert_to_part(patches, "patches")
+                with quote_shape(part.shape, "patches"):
+                    verdict = components.inspector.inspect_part(
+                        part, top_count, above_threshold_only, validate_timeout(timeout_seconds)
+                    )
+                verdict = components.monitor.check_part(part, verdict)
+            except Exception as error:  # The line needs an outcome for every part.
+                if not isinstance(error, RefbankError):
+                    logger.exception("the inspection failed")
+                verdict = Verdict(
+                    outcome="not_inspected", reason=f"{type(error).__name__}: {error}"
                 )
-            verdict = components.monitor.check_part(part, verdict)
-        except Exception as error:  # The line needs an outcome for every part.
-            if not isinstance(error, RefbankError):
-                logger.exception("the inspection failed")
-            verdict = Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
-        components.outcomes.add_outcome(verdict.outcome)
-        cluster_id = get_cluster_id(components.binding.identity)
-        components.audit.add_record(
-            create_record(verdict, valid_part_id, self._clock(), cluster_id)
-        )
+            components.outcomes.add_outcome(verdict.outcome)
+            cluster_id = get_cluster_id(components.binding.identity)
+            components.audit.add_record(
+                create_record(verdict, valid_part_id, self._clock(), cluster_id)
+            )
         return verdict
 
     def add_known_defect(
@@ -349,23 +375,23 @@ class Station:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         """Register a defective part that fails now. While it would pass, no part passes."""
-        self._check_open()
-        validate_name(defect_id, "defect_id")
-        part = convert_to_part(patches, "patches")
-        with quote_shape(part.shape, "patches"):
-            verdict = self._components.inspector.inspect_part(part, None, False, timeout_seconds)
-        self._components.known_defects.add_defect(
-            defect_id, convert_to_rows(part, name="patches"), verdict
-        )
+        components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
+        with self._keep_open():
+            validate_name(defect_id, "defect_id")
+            part = convert_to_part(patches, "patches")
+            with quote_shape(part.shape, "patches"):
+                verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)
+            rows = convert_to_rows(part, name="patches")
+            components.known_defects.add_defect(defect_id, rows, verdict)
 
     def override_known_defect(self, defect_id: str) -> None:
         """Let parts pass although this defect would. The override ends once it fails again."""
-        self._check_open()
-        self._components.known_defects.set_override(defect_id, True)
+        with self._keep_open():
+            self._components.known_defects.override_defect(defect_id)
 
     def remove_known_defect(self, defect_id: str) -> None:
-        self._check_open()
-        self._components.known_defects.remove_defect(defect_id)
+        with self._keep_open():
+            self._components.known_defects.remove_defect(defect_id)
 
     def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:
         """Return the stored verdicts of `part_id`, or of all parts, newest first."""

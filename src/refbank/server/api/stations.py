@@ -16,7 +16,7 @@ from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
-from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.protocol.stations import MAX_REPORT_BYTES, ReceivedReport, StationReport
 from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -33,7 +33,6 @@ from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYT
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.node import Node
 
-_MAX_REPORT_BYTES = 4096
 _REPORTS_PER_ITERATION = 16  # of the event loop
 
 
@@ -90,7 +89,7 @@ class StationApi:
             Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
             Endpoint("GET", withdrawn, self.export_withdrawn_vectors, CONTRIBUTORS, "group"),
             Endpoint(
-                "PUT", report, self.send_station_report, CONTRIBUTORS, "group", _MAX_REPORT_BYTES
+                "PUT", report, self.send_station_report, CONTRIBUTORS, "group", MAX_REPORT_BYTES
             ),
             Endpoint(
                 "PUT",
@@ -98,7 +97,7 @@ class StationApi:
                 self.relay_station_report,
                 CONTRIBUTORS,
                 "any",
-                _MAX_REPORT_BYTES,
+                MAX_REPORT_BYTES,
             ),
             Endpoint("POST", BATCH_PATH, self.collect_batch, NODES),
             Endpoint("GET", reports, self.list_station_reports, READERS, "group"),
@@ -169,7 +168,7 @@ class StationApi:
 
     async def send_station_report(self, request: web.Request) -> web.Response:
         _authorize_station(request, station_id := _get_station_id(request))
-        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         name = await self._find_reported_name(request, report)
         return create_json_response(await self._reports.add_report(name, station_id, report))
 
@@ -177,7 +176,7 @@ class StationApi:
         if self._node.peers.member.group is not None:
             return await self.send_station_report(request)
         _authorize_station(request, station_id := _get_station_id(request))
-        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         token = request.headers["Authorization"].partition(" ")[2]
         item = RelayedReport(
             await self._find_reported_name(request, report), station_id, token, report
@@ -214,7 +213,7 @@ class StationApi:
         return create_json_response(await self._reports.list_reports(name))
 
     async def collect_report(self, request: web.Request) -> web.Response:
-        report = await read_message(request, StationReport, _MAX_REPORT_BYTES)
+        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         table = self._reports.get_table(await self._find_part_type_name(request))
         return create_json_response(table.add_report(_get_station_id(request), report, time.time()))
 

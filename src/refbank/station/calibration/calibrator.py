@@ -2,33 +2,59 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import logging
+import math
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
+import msgspec
 import numpy as np
-from blake3 import blake3
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
-from refbank.errors import UnavailableError
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.call_options import Priority
-from refbank.station.calibration.held_out_parts import HeldOutParts, PartsFile, write_parts
+from refbank.station.calibration.held_out_parts import HeldOutParts, check_not_stopping
+from refbank.station.calibration.part_model import PartModel
+from refbank.station.calibration.parts_file import (
+    CorruptPartsError,
+    PartsFile,
+    delete_unused_parts,
+    write_parts,
+)
 from refbank.station.calibration.threshold_rule import (
     Calibration,
     cap_calibration,
     compute_threshold_rank,
+    count_late_outliers,
 )
+from refbank.station.calibration.version_history import list_versions_before_removals
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
-from refbank.system.files import delete_unused_file
+from refbank.system.files import AtomicFile
 from refbank.vectors import Vectors
 
 CALIBRATION_FILE_NAME = "calibration"
 _RETRY_DELAY_SECONDS = 2.0
+_OLD_VERSION_TIMEOUT_FACTOR = 10  # A node first rebuilds that version's index.
+_YOUNG_BANK_MESSAGE = (
+    "the bank is too young: on version %d, many calibration parts have a kind of patch of which it "
+    "holds at most two rows, so defects pass or normal parts fail too often. Approve more parts"
+)
 
 logger = logging.getLogger(__name__)
+
+
+class CalibrationOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """`Station.calibrate_threshold` describes them."""
+
+    false_reject_rate: float
+    exclude_outliers: bool
+    allow_young_bank: bool
+    timeout_seconds: float
 
 
 @dataclasses.dataclass(eq=False)
@@ -37,20 +63,33 @@ class Threshold:
 
     calibration: Calibration
     sample: Vectors  # (part, patch, dimension): the farthest patches of the highest-scoring parts
-    min_patch_count: int  # of the smallest held-out part
+    model: PartModel  # of the same accepted parts
     max_value: float  # the cap
     bounds: dict[int, float] = dataclasses.field(default_factory=dict)  # by version; never mutated
+    has_corrupt_parts: bool = False  # so it cannot be recalibrated, and only gives lower bounds
 
     @property
     def needs_recalibration(self) -> bool:
         """The lower bound can exceed the cap before the recalibration on its version ends."""
         newest_bound = max(self.bounds.items(), default=(0, 0.0))[1]
-        return self.calibration.needs_recalibration or newest_bound > self.max_value
+        is_capped = self.calibration.needs_recalibration or newest_bound > self.max_value
+        return is_capped or self.has_corrupt_parts
 
     @property
     def may_include_outliers(self) -> bool:
         """True for the calibration of a release before 0.4.0, on which no part may pass."""
         return self.calibration.expected_reject_rate is None
+
+    def _compute_bound(self, sample_scores: NDArray[np.floating[Any]]) -> float:
+        calibration, scores = self.calibration, np.sort(sample_scores)[::-1]
+        part_count, outlier_count = calibration.part_count, len(calibration.outlier_indices)
+        rank = compute_threshold_rank(part_count, calibration.false_reject_rate, outlier_count)
+        late_count = calibration.exclude_outliers * count_late_outliers(
+            scores, part_count - outlier_count, rank, self.max_value
+        )
+        if calibration.has_young_bank is not False:  # The recalibration may readmit outliers.
+            rank = compute_threshold_rank(part_count, calibration.false_reject_rate)
+        return float(scores[: rank + late_count][-1])
 
     def compute_value(
         self, bank: PartTypeClient, version: int, priority: Priority = "live"
@@ -64,14 +103,9 @@ class Threshold:
         if version == calibration.version:
             return calibration.threshold
         if (bound := self.bounds.get(version)) is None:
-            result = bank.score_patches(self.sample, version=version, priority=priority)
-            scores = result.distances.reshape(len(self.sample), -1).max(axis=1)
-            rank = compute_threshold_rank(
-                calibration.part_count,
-                calibration.false_reject_rate,
-                len(calibration.outlier_indices),
-            )
-            bound = float(np.sort(scores)[-rank])
+            rows = self.sample.reshape(-1, self.sample.shape[-1])
+            result = bank.score_patches(rows, version=version, priority=priority)
+            bound = self._compute_bound(result.distances.reshape(len(self.sample), -1).max(axis=1))
             # Verdicts still use the replica's current version while the next one is prepared.
             self.bounds = dict([*list(self.bounds.items())[-1:], (version, bound)])
         return min(bound, self.max_value)
@@ -80,15 +114,13 @@ class Threshold:
 def read_stored_calibration(
     directory: Path,
 ) -> tuple[Calibration, PartsFile, list[list[int]]] | None:
-    """Return the calibration, its parts and its sample's indices, if their files are intact."""
+    """Return the calibration, its parts and its sample's indices. The parts are not verified."""
     path = directory / CALIBRATION_FILE_NAME
-    if (stored := read_state_file(path, tuple[Calibration, PartsFile, list[list[int]]])) is None:
+    if (stored := read_state_file(path, tuple[dict[str, Any], PartsFile, list[list[int]]])) is None:
         return None
-    path = directory / stored[1].name
-    if path.exists() and blake3().update_mmap(path).hexdigest() == stored[1].digest:
-        return stored
-    logger.error("%s is missing or corrupt; call calibrate_threshold again", path)
-    return None
+    # Release 0.4.0 stored the caller's options unchecked, such as exclude_outliers=1.
+    fields = stored[0] | {"exclude_outliers": bool(stored[0].get("exclude_outliers", True))}
+    return msgspec.convert(fields, Calibration, strict=False), stored[1], stored[2]
 
 
 class Calibrator:
@@ -113,8 +145,11 @@ class Calibrator:
             calibration, file, sample_indices = stored
             calibration = cap_calibration(calibration, None, max_increase)
             rate, excludes = calibration.false_reject_rate, calibration.exclude_outliers
-            self.parts = HeldOutParts(directory, file, rate, excludes, calibration)
-            self.threshold = self._create_threshold(self.parts, calibration, sample_indices)
+            try:
+                self.parts = HeldOutParts(directory, file, rate, excludes, calibration)
+                self.threshold = self._create_threshold(self.parts, calibration, sample_indices)
+            except CorruptPartsError as error:
+                logger.error("%s", error)
         self._delete_unused_files()
         self._thread = threading.Thread(
             target=self._run_recalibrations, name="refbank-calibration", daemon=True
@@ -126,31 +161,48 @@ class Calibrator:
         self._requested.set()
         self._thread.join()
         with self._lock:  # Waits for a calibration on a caller's thread.
-            self.parts = None
+            pass
 
     def _delete_unused_files(self) -> None:
-        for path in self._directory.glob("*.parts"):
-            if self.parts is None or path.name != self.parts.file.name:
-                delete_unused_file(path)
+        """After an interrupt or a failed sync, the stored calibration is not the one in use."""
+        files = [stored[1]] if (stored := read_stored_calibration(self._directory)) else []
+        delete_unused_parts(self._directory, files + ([self.parts.file] if self.parts else []))
+
+    def _compute_cap(self, calibration: Calibration | None) -> float:
+        if calibration is None:
+            return math.inf
+        assert calibration.lowest_threshold is not None
+        return (1 + self._max_increase) * calibration.lowest_threshold
 
     def _create_threshold(
         self, parts: HeldOutParts, calibration: Calibration, sample_indices: list[list[int]]
     ) -> Threshold:
-        assert calibration.lowest_threshold is not None
-        max_value = (1 + self._max_increase) * calibration.lowest_threshold
         sample = parts.read_sample(sample_indices)
-        return Threshold(calibration, sample, parts.model.min_patch_count, max_value)
+        return Threshold(calibration, sample, parts.model, self._compute_cap(calibration))
 
-    def _calibrate_on(
-        self, parts: HeldOutParts, bank: PartTypeClient, previous: Calibration | None
+    def _compute_calibration(
+        self,
+        parts: HeldOutParts,
+        bank: PartTypeClient,
+        previous: Calibration | None,
+        version: int | None = None,
     ) -> Calibration:
         """`previous` caps the threshold; an explicit calibration passes None."""
-        uncapped = parts.compute_calibration(bank, self._stopping)
-        calibration = cap_calibration(uncapped, previous, self._max_increase)
+        cap = self._compute_cap(previous)
+        uncapped = parts.compute_calibration(bank, self._stopping, cap, version)
+        return cap_calibration(uncapped, previous, self._max_increase)
+
+    def _store_calibration(
+        self, parts: HeldOutParts, calibration: Calibration, previous: Calibration | None
+    ) -> None:
         sample_indices, replaced = parts.select_sample_indices(), self.threshold
-        write_state_file(self._path, (calibration, parts.file, sample_indices))
         threshold = self._create_threshold(parts, calibration, sample_indices)
-        has_new_outliers = previous is None or previous.expected_reject_rate is None
+        write_state_file(self._path, (calibration, parts.file, sample_indices))
+        has_new_outliers = (
+            previous is None
+            or previous.expected_reject_rate is None
+            or previous.outlier_indices != calibration.outlier_indices
+        )
         if replaced is not None and parts is self.parts and not has_new_outliers:
             # Any sample of the same parts gives a lower bound.
             threshold.bounds = {v: b for v, b in replaced.bounds.items() if v > calibration.version}
@@ -165,45 +217,95 @@ class Calibrator:
             )
         if calibration.needs_recalibration and not (previous and previous.needs_recalibration):
             logger.warning("the threshold is capped; call calibrate_threshold: %s", calibration)
+        if calibration.has_young_bank and not (replaced and replaced.calibration.has_young_bank):
+            logger.warning(_YOUNG_BANK_MESSAGE, calibration.version)
         self._on_change()
-        return calibration
+
+    @contextlib.contextmanager
+    def _create_parts(
+        self,
+        normal_parts: Iterable[ArrayLike],
+        dimension: int,
+        min_patch_count: int | None,
+        options: CalibrationOptions | Calibration,
+    ) -> Iterator[HeldOutParts]:
+        """Yield new parts under the lock. Only a stored calibration keeps their file."""
+
+        def iterate_parts() -> Iterator[ArrayLike]:
+            for part in normal_parts:
+                check_not_stopping(self._stopping)
+                yield part
+
+        rate, excludes = options.false_reject_rate, options.exclude_outliers
+        imported = options if isinstance(options, Calibration) else None
+        with contextlib.ExitStack() as stack:
+            stack.callback((output := AtomicFile(self._directory)).discard)
+            # Without the lock, since the caller's iterator may wait for a camera.
+            file = write_parts(output, iterate_parts(), dimension, min_patch_count)
+            stack.enter_context(self._lock)
+            check_not_stopping(self._stopping)
+            stack.callback(self._delete_unused_files)
+            output.commit(self._directory / file.name)
+            yield HeldOutParts(self._directory, file, rate, excludes, imported)
 
     def calibrate_threshold(
         self,
         normal_parts: Iterable[ArrayLike],
         dimension: int,
         min_patch_count: int | None,
-        false_reject_rate: float,
-        exclude_outliers: bool,
-        timeout_seconds: float,
-        imported: Calibration | None = None,
+        options: CalibrationOptions,
     ) -> Calibration:
-        """Replace the held-out parts. After an error, the previous calibration stands.
-
-        `imported` is an earlier calibration of the same parts, whose outliers and cap continue.
-        """
-        bank = dataclasses.replace(self._bank, timeout_seconds=timeout_seconds)
-        with self._lock:
-            try:
-                file = write_parts(self._directory, normal_parts, dimension, min_patch_count)
-                parts = HeldOutParts(
-                    self._directory, file, false_reject_rate, exclude_outliers, imported
+        """Replace the held-out parts. After an error, the previous calibration stands."""
+        bank = dataclasses.replace(self._bank, timeout_seconds=options.timeout_seconds)
+        with self._create_parts(normal_parts, dimension, min_patch_count, options) as parts:
+            calibration = self._compute_calibration(parts, bank, None)
+            if calibration.has_young_bank and not options.allow_young_bank:
+                raise InvalidInputError(
+                    _YOUNG_BANK_MESSAGE
+                    % calibration.version
+                    + ", wait until they are published, and calibrate again; or override this "
+                    "check with allow_young_bank=True"
                 )
-                calibration = self._calibrate_on(parts, bank, imported)
-                if count := parts.count_parts_in_bank():
-                    logger.warning(
-                        "%d of normal_parts contain bank rows; if they were approved, the "
-                        "threshold is too low",
-                        count,
-                    )
-                return calibration
-            finally:
-                self._delete_unused_files()
+            self._store_calibration(parts, calibration, None)
+            if count := parts.count_parts_in_bank():
+                logger.warning(
+                    "%d of normal_parts contain bank rows; if they were approved, the threshold "
+                    "is too low",
+                    count,
+                )
+            return calibration
+
+    def import_calibration(
+        self,
+        normal_parts: Iterable[ArrayLike],
+        dimension: int,
+        imported: Calibration,
+        cluster_bank: PartTypeClient,
+    ) -> Calibration:
+        """Continue `imported`, with the cap that its PC has reached since the export.
+
+        `cluster_bank` scores on the nodes, since a replica has no old versions.
+        """
+        seconds = cluster_bank.timeout_seconds
+        bank = dataclasses.replace(self._bank, timeout_seconds=seconds)
+        old_bank = dataclasses.replace(
+            cluster_bank, timeout_seconds=_OLD_VERSION_TIMEOUT_FACTOR * seconds
+        )
+        previous = cap_calibration(imported, None, self._max_increase)
+        with self._create_parts(normal_parts, dimension, None, imported) as parts:
+            probe = bank.score_background_patches(np.zeros((1, dimension), np.float32))
+            for version in list_versions_before_removals(bank, imported.version, probe.version):
+                # An empty bank, or a number that a restore has skipped.
+                with contextlib.suppress(NotFoundError):
+                    previous = self._compute_calibration(parts, old_bank, previous, version)
+            calibration = self._compute_calibration(parts, bank, previous)
+            self._store_calibration(parts, calibration, imported)
+            return calibration
 
     def request_version(self, version: int) -> None:
         """Start a recalibration if the calibration is older than `version`. Never blocks."""
         if (threshold := self.threshold) is not None and (
-            threshold.calibration.version < version or threshold.may_include_outliers
+            threshold.calibration.version < version or threshold.calibration.has_young_bank is None
         ):
             self._requested.set()
 
@@ -216,13 +318,24 @@ class Calibrator:
                     "the calibration of an earlier release is still being searched for outliers"
                 )
 
+    def _recalibrate_parts(self, parts: HeldOutParts, threshold: Threshold) -> None:
+        if threshold.has_corrupt_parts:
+            return
+        try:
+            calibration = self._compute_calibration(parts, self._bank, threshold.calibration)
+            self._store_calibration(parts, calibration, threshold.calibration)
+        except CorruptPartsError as error:
+            logger.error("%s", error)
+            threshold.has_corrupt_parts = True
+            self._on_change()
+
     def _run_recalibrations(self) -> None:
         while self._requested.wait() and not self._stopping.is_set():
             self._requested.clear()
             try:
                 with self._lock:
                     assert self.parts is not None and self.threshold is not None
-                    self._calibrate_on(self.parts, self._bank, self.threshold.calibration)
+                    self._recalibrate_parts(self.parts, self.threshold)
             except Exception as error:  # The thread must outlive any failure of one attempt.
                 if self._stopping.is_set():
                     return

@@ -1,69 +1,54 @@
-"""The calibration parts on disk, and their exact threshold on each version."""
+"""The calibration parts: which of them are accepted, and their exact threshold on each version."""
 
 from __future__ import annotations
 
 import logging
-import secrets
 import threading
-from collections.abc import Iterable
 from pathlib import Path
 
-import msgspec
 import numpy as np
-from blake3 import blake3
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from refbank.errors import UnavailableError
-from refbank.station.calibration.part_model import fit_part_model, summarize_part
-from refbank.station.calibration.part_shapes import check_grid_width, convert_to_part
+from refbank.station.calibration.part_model import PartModel, fit_part_model, summarize_part
+from refbank.station.calibration.parts_file import PartsFile, PartsReader
 from refbank.station.calibration.threshold_rule import (
     Calibration,
     compute_threshold_rank,
+    count_late_outliers,
+    count_required_scores,
     find_high_scores,
 )
+from refbank.station.calibration.young_bank import (
+    FarthestPatches,
+    is_bank_young,
+    select_farthest_patches,
+)
 from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
-from refbank.system.files import AtomicFile
-from refbank.vectors import Vectors, convert_to_rows
+from refbank.vectors import Vectors
 
 _FIRST_ROUND_PATCH_COUNT = 200
 _SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
 _SAMPLE_PATCHES_PER_PART = 4
 _NEGLIGIBLE_EXCESS = 0.02
+_MANIFEST_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
 
-class PartsFile(msgspec.Struct, frozen=True, kw_only=True):
-    """Describes a file of raw float32 rows: the patches of all held-out parts."""
-
-    name: str
-    digest: str
-    dimension: int
-    patch_counts: list[int]
+def check_not_stopping(stopping: threading.Event) -> None:
+    if stopping.is_set():
+        raise UnavailableError("the Station was closed during the calibration")
 
 
-def write_parts(
-    directory: Path, parts: Iterable[ArrayLike], dimension: int, min_patch_count: int | None
-) -> PartsFile:
-    file, hasher, patch_counts, shapes = AtomicFile(directory), blake3(), [], {}
+def _is_full(bank: PartTypeClient, version: int) -> bool:
+    """Return False if that is unknown: a replica calibrates without the cluster."""
+    client, seconds = bank.client, min(bank.timeout_seconds, _MANIFEST_TIMEOUT_SECONDS)
     try:
-        for index, value in enumerate(parts):
-            name = f"normal_parts[{index}]"
-            part = convert_to_part(value, name)
-            rows, shapes[name] = convert_to_rows(part, dimension, name=name), part.shape
-            file.write(rows.data.cast("B"))
-            hasher.update(rows.data.cast("B"))
-            patch_counts.append(len(rows))
-        part_patch_count = min_patch_count or min(patch_counts, default=0)
-        for name, shape in shapes.items():
-            check_grid_width(shape, part_patch_count, name)
-        name = f"{secrets.token_hex(8)}.parts"
-        file.commit(directory / name)
-    finally:
-        file.discard()
-    return PartsFile(
-        name=name, digest=hasher.hexdigest(), dimension=dimension, patch_counts=patch_counts
-    )
+        manifest = client.get_manifest(bank.part_type, version, timeout_seconds=seconds)
+    except UnavailableError:
+        return False
+    return manifest.row_count >= manifest.capacity
 
 
 class HeldOutParts:
@@ -81,22 +66,39 @@ class HeldOutParts:
         exclude_outliers: bool,
         stored: Calibration | None = None,
     ) -> None:
-        """Unless `stored` lists the outliers, the next calibration finds them for good."""
+        """Unless `stored` lists the outliers, the next calibration finds them."""
         compute_threshold_rank(len(file.patch_counts), false_reject_rate)  # refuses too few parts
         self.file, self._false_reject_rate = file, false_reject_rate
         self._exclude_outliers, self._is_stored = exclude_outliers, stored is not None
         self._outlier_indices: list[int] | None = None
         if stored is not None and stored.expected_reject_rate is not None:
             self._outlier_indices = stored.outlier_indices
-        shape = (sum(file.patch_counts), file.dimension)
-        self._patches = np.memmap(directory / file.name, np.float32, "r", shape=shape)
+        self._has_young_bank = None if stored is None else stored.has_young_bank
+        self._reader, row_count = PartsReader(directory, file), sum(file.patch_counts)
         self._starts = np.cumsum([0, *file.patch_counts[:-1]])
-        self._bounds = np.full(shape[0], np.inf, np.float32)
-        self._vector_ids = np.full(shape[0], -1, np.int64)
+        self._bounds = np.full(row_count, np.inf, np.float32)
+        self._vector_ids = np.full(row_count, -1, np.int64)
         self._bounds_version: tuple[int, str] | None = None
-        summaries = [summarize_part(part) for part in np.split(self._patches, self._starts[1:])]
-        self.model = fit_part_model(summaries, exclude_outliers)
-        self._is_unlike = np.array([bool(self.model.find_difference(item)) for item in summaries])
+        self._summaries = [
+            summarize_part(self._reader.read_rows(self._list_row_indices(index)))
+            for index in range(len(self._starts))
+        ]
+        self.model = self._fit_model()
+
+    def _fit_model(self) -> PartModel:
+        summaries = [self._summaries[index] for index in self._list_included_indices()]
+        return fit_part_model(summaries, self._exclude_outliers)
+
+    def _set_outliers(self, indices: list[int]) -> None:
+        if indices != self._outlier_indices:
+            self._outlier_indices = indices
+            self.model = self._fit_model()
+
+    def _find_unlike_parts(self) -> NDArray[np.bool_]:
+        return np.array([self.model.is_outlier(summary) for summary in self._summaries])
+
+    def _list_row_indices(self, part_index: int) -> NDArray[np.intp]:
+        return np.arange(self.file.patch_counts[part_index]) + int(self._starts[part_index])
 
     def _list_included_indices(self) -> NDArray[np.intp]:
         return np.delete(np.arange(len(self._starts)), self._outlier_indices or [])
@@ -113,13 +115,16 @@ class HeldOutParts:
         bounds = np.split(self._bounds, self._starts[1:])
         included = self._list_included_indices()
         order = included[np.argsort(-np.maximum.reduceat(self._bounds, self._starts)[included])]
+        rank = self._compute_rank()
         return [
             np.resize(self._starts[i] + np.argsort(-bounds[i]), _SAMPLE_PATCHES_PER_PART).tolist()
-            for i in order[: self._compute_rank() + _SAMPLE_SPARE_PART_COUNT]
+            for i in order[
+                : max(rank + _SAMPLE_SPARE_PART_COUNT, count_required_scores(len(order), rank))
+            ]
         ]
 
     def read_sample(self, indices: list[list[int]]) -> Vectors:
-        return np.asarray(self._patches[np.array(indices)])
+        return self._reader.read_rows(np.ravel(indices)).reshape(*np.shape(indices), -1)
 
     def _invalidate_bounds(self, bank: PartTypeClient, version: int) -> None:
         previous = self._bounds_version
@@ -142,16 +147,18 @@ class HeldOutParts:
         stopping: threading.Event,
     ) -> None:
         for start in range(0, len(indices), REQUEST_PATCH_COUNT):
-            if stopping.is_set():
-                raise UnavailableError("the Station was closed during the calibration")
+            check_not_stopping(stopping)
             batch = indices[start : start + REQUEST_PATCH_COUNT]
-            result = bank.score_background_patches(self._patches[batch], version)
+            result = bank.score_background_patches(self._reader.read_rows(batch), version)
             self._bounds[batch], self._vector_ids[batch] = result.distances, result.vector_ids
 
     def _find_outliers(self) -> list[int]:
         """All bounds must be exact. A blank frame scores low, and would distort the quantiles."""
-        is_outlier, scores = self._is_unlike.copy(), np.maximum.reduceat(self._bounds, self._starts)
-        is_outlier[~self._is_unlike] = find_high_scores(scores[~self._is_unlike])
+        is_outlier, scores = (
+            self._find_unlike_parts(),
+            np.maximum.reduceat(self._bounds, self._starts),
+        )
+        is_outlier[~is_outlier] = find_high_scores(scores[~is_outlier])
         indices: list[int] = np.flatnonzero(is_outlier).tolist()
         count, rate = len(scores), self._false_reject_rate
         inclusive = np.sort(scores)[-compute_threshold_rank(count, rate)]
@@ -166,36 +173,92 @@ class HeldOutParts:
         # An upgrade keeps a threshold that its outliers hardly raise.
         return indices if self._exclude_outliers and (is_raised or not self._is_stored) else []
 
-    def compute_calibration(self, bank: PartTypeClient, stopping: threading.Event) -> Calibration:
-        """Calibrate on the version that a live part would be scored on now."""
-        probe = bank.score_background_patches(self._patches[:1])
-        self._invalidate_bounds(bank, probe.version)
-        self._bounds_version = (probe.version, probe.digest)
-        is_pending = np.ones(len(self._bounds), np.bool_)  # The bound may not be exact.
-        if self._outlier_indices is None:
-            self._score_patches(bank, np.arange(len(self._bounds)), probe.version, stopping)
-            self._outlier_indices, is_pending[:] = self._find_outliers(), False
+    def _update_outliers(self, scores: NDArray[np.float32], max_threshold: float) -> None:
+        """Set aside the parts that stand out by now, and readmit those that a young bank lacked."""
+        included, rank = self._list_included_indices(), self._compute_rank()
+        order = included[np.argsort(-scores[included])]
+        count = count_late_outliers(scores[order], len(order), rank, max_threshold)
+        indices = self._outlier_indices or []
+        if self._has_young_bank is not False:  # Then the outliers' scores are exact too.
+            is_outlier = self._find_unlike_parts() | (scores > scores[order[count + rank - 1]])
+            indices = [index for index in indices if is_outlier[index]]
+        self._set_outliers(sorted(indices + order[:count].tolist()))
+
+    def _detect_young_bank(self, bank: PartTypeClient, version: int) -> bool:
+        """All bounds must be exact."""
+        like_indices = np.flatnonzero(~self._find_unlike_parts()).tolist()
+        parts = [self._list_row_indices(index) for index in like_indices]
+        indices, other_indices = select_farthest_patches(parts, self._bounds)
+        rows = self._reader.read_rows(indices)
+        part_indices = np.searchsorted(self._starts, indices, "right") - 1
+        nearest_ids = self._vector_ids[indices]
+        second_ids = bank.score_background_patches(rows, version, nearest_ids).vector_ids
+        third = bank.score_background_patches(rows, version, np.stack([nearest_ids, second_ids], 1))
+        patches = FarthestPatches(
+            rows=rows,
+            part_indices=part_indices,
+            is_accepted=np.isin(part_indices, self._list_included_indices()),
+            distances=self._bounds[indices],
+            third_distances=third.distances,
+        )
+        return is_bank_young(patches, self._bounds[other_indices], lambda: _is_full(bank, version))
+
+    def _compute_highest_scores(
+        self, bank: PartTypeClient, version: int, stopping: threading.Event
+    ) -> NDArray[np.float32]:
+        """Return a lower bound on each part's score. The required scores are exact."""
         part_count, included = len(self._starts), self._list_included_indices()
-        is_pending &= np.repeat(np.isin(np.arange(part_count), included), self.file.patch_counts)
-        rank, round_size = self._compute_rank(), _FIRST_ROUND_PATCH_COUNT
+        # True where the bound may not be exact.
+        is_pending = np.repeat(np.isin(np.arange(part_count), included), self.file.patch_counts)
+        is_excluded, round_size = ~is_pending, _FIRST_ROUND_PATCH_COUNT
+        required_count = count_required_scores(len(included), self._compute_rank())
         while True:
-            # A lower bound on the threshold, which is exact once no other bound exceeds it.
-            scores = np.maximum.reduceat(np.where(is_pending, 0, self._bounds), self._starts)
-            threshold = float(np.sort(scores[included])[-rank])
-            indices = np.flatnonzero(is_pending & (self._bounds > threshold))
+            exact_bounds = np.where(is_pending | is_excluded, 0, self._bounds)
+            scores: NDArray[np.float32] = np.maximum.reduceat(exact_bounds, self._starts)
+            lowest_score = np.sort(scores[included])[-required_count]
+            indices = np.flatnonzero(is_pending & (self._bounds > lowest_score))
             if len(indices) == 0:
-                break
+                return scores
             count = round_size + int(np.isinf(self._bounds[indices]).sum())
             indices = np.sort(indices[np.argsort(self._bounds[indices])[-count:]])
-            self._score_patches(bank, indices, probe.version, stopping)
+            self._score_patches(bank, indices, version, stopping)
             is_pending[indices] = False
             round_size *= 2
+
+    def compute_calibration(
+        self,
+        bank: PartTypeClient,
+        stopping: threading.Event,
+        max_threshold: float,
+        version: int | None = None,
+    ) -> Calibration:
+        """Calibrate on `version`, by default the one that a live part would be scored on now.
+
+        `max_threshold` is the cap, which the caller applies.
+        """
+        probe = bank.score_background_patches(self._reader.read_rows(np.arange(1)), version)
+        self._invalidate_bounds(bank, probe.version)
+        self._bounds_version = (probe.version, probe.digest)
+        needs_all_scores = self._outlier_indices is None or self._has_young_bank is not False
+        if needs_all_scores:
+            self._score_patches(bank, np.arange(len(self._bounds)), probe.version, stopping)
+            scores = np.maximum.reduceat(self._bounds, self._starts)
+        else:
+            scores = self._compute_highest_scores(bank, probe.version, stopping)
+        if self._outlier_indices is None:
+            self._set_outliers(self._find_outliers())
+        elif self._exclude_outliers:
+            self._update_outliers(scores, max_threshold)
+        if needs_all_scores:
+            self._has_young_bank = self._detect_young_bank(bank, probe.version)
+        rank, outlier_indices = self._compute_rank(), list(self._outlier_indices or ())
         return Calibration(
-            threshold=threshold,
+            threshold=float(np.sort(scores[self._list_included_indices()])[-rank]),
             version=probe.version,
             false_reject_rate=self._false_reject_rate,
-            part_count=part_count,
-            outlier_indices=list(self._outlier_indices),
-            expected_reject_rate=(rank + len(self._outlier_indices)) / (part_count + 1),
+            part_count=len(scores),
+            outlier_indices=outlier_indices,
+            expected_reject_rate=(rank + len(outlier_indices)) / (len(scores) + 1),
             exclude_outliers=self._exclude_outliers,
+            has_young_bank=self._has_young_bank,
         )

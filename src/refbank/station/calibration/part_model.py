@@ -24,6 +24,10 @@ _MIN_SPREAD_RATIO = 0.85  # to the smallest spread of a calibration part
 _BLANK_SPREAD_RATIO = 0.4  # to the median spread; such a calibration part sets no limit
 _PATCH_COUNT_NOISE = 2.4  # The spread of few patches is noisy, so their limit is lower.
 _MIN_VARIANCE_SHARE = 0.01  # of the mean square; below it, float32 sums cancel too much
+_MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in one array exceed it
+# A calibration part's patch count may differ from the median by this ratio, or by this power of the
+# ratio at _QUANTILE.
+_COUNT_RATIO, _COUNT_RATIO_EXPONENT = 1.3, 3
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,11 @@ class PartModel:
     min_patch_count: int
     max_patch_count: int
 
+    @property
+    def patch_count_limit(self) -> int:
+        """The largest patch count of a part that may pass."""
+        return int(_MAX_PATCH_COUNT_RATIO * self.max_patch_count)
+
     def compute_offset(self, summary: PartSummary) -> NDArray[np.float64]:
         """Return the offset of the mean, in the units of MAX_PART_DISTANCE."""
         noise_correction = math.sqrt(min(1.0, summary.patch_count / self.min_patch_count))
@@ -80,12 +89,36 @@ class PartModel:
             )
         return None
 
+    def is_outlier(self, summary: PartSummary) -> bool:
+        """Return whether a calibration part is beyond any limit."""
+        has_usual_count = self.min_patch_count <= summary.patch_count <= self.max_patch_count
+        return not has_usual_count or self.find_difference(summary) is not None
+
+
+def _select_usual_counts(patch_counts: list[int]) -> list[int]:
+    """Omit the patch counts of truncated parts, and of several parts in one array."""
+    low, median, high = np.quantile(patch_counts, [1 - _QUANTILE, 0.5, _QUANTILE])
+    min_count = median / max(_COUNT_RATIO, (median / low) ** _COUNT_RATIO_EXPONENT)
+    max_count = median * max(_COUNT_RATIO, (high / median) ** _COUNT_RATIO_EXPONENT)
+    return [count for count in patch_counts if min_count <= count <= max_count]
+
 
 def fit_part_model(summaries: Sequence[PartSummary], exclude_outliers: bool) -> PartModel:
-    """Without `exclude_outliers`, the limits are widened until they accept all of `summaries`."""
+    """With `exclude_outliers`, no outlier sets a limit. Otherwise the limits accept all parts."""
+    while True:
+        model = _fit_limits(summaries, exclude_outliers)
+        accepted = [summary for summary in summaries if not model.is_outlier(summary)]
+        if len(accepted) in (0, len(summaries)):
+            return model
+        summaries = accepted
+
+
+def _fit_limits(summaries: Sequence[PartSummary], exclude_outliers: bool) -> PartModel:
     means = np.array([summary.mean for summary in summaries])
     spreads = np.array([summary.spread for summary in summaries])
     patch_counts = [summary.patch_count for summary in summaries]
+    if exclude_outliers:
+        patch_counts = _select_usual_counts(patch_counts)
     center = np.median(means, axis=0)
     scale = np.quantile(np.abs(means - center), _QUANTILE, axis=0)
     # Nearly constant channels must not dominate the distance, and very repeatable parts must not

@@ -16,6 +16,9 @@ from refbank.errors import InvalidInputError
 # the upper quartile. journal/station-outliers.md has the measurements.
 _MAX_SCORE_EXCESS = 5.5
 _FULL_PART_COUNT, _PART_COUNT_NOISE = 99, 8.0
+# A recalibration sets aside only scores above this multiple of the upper quartile, since nobody
+# looks at their images, and at most this share of the parts, since more of them are a variant.
+_LATE_OUTLIER_RATIO, _MAX_LATE_OUTLIER_SHARE = 2.0, 0.1
 
 
 class Calibration(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,6 +40,9 @@ class Calibration(msgspec.Struct, frozen=True, kw_only=True):
     # before 0.4.0, until it has been searched for outliers.
     expected_reject_rate: float | None = None
     exclude_outliers: bool = True
+    # The bank lacks patches of many normal parts, so defects pass or normal parts fail too often.
+    # None in the calibration of a release before 0.5.0, until its first recalibration.
+    has_young_bank: bool | None = None
 
 
 def cap_calibration(
@@ -87,3 +93,23 @@ def find_high_scores(scores: NDArray[np.floating[Any]]) -> NDArray[np.bool_]:
     # If most scores are equal, as for copies of one image, their range is unknown.
     max_excess = _MAX_SCORE_EXCESS * (upper_quartile - median) or math.inf
     return np.asarray(scores > median + max_excess * compute_limit_factor(len(scores)))
+
+
+def count_required_scores(part_count: int, rank: int) -> int:
+    """Return how many of the highest scores determine the threshold and the late outliers."""
+    return min(part_count, rank + part_count // 4)
+
+
+def count_late_outliers(
+    scores: NDArray[np.floating[Any]], part_count: int, rank: int, max_threshold: float
+) -> int:
+    """Return how many parts stand out now that the bank has grown.
+
+    `scores` are the highest of `part_count` accepted parts, in descending order. Parts that raise
+    the threshold above `max_threshold` have lost their rows instead, which the cap reports.
+    """
+    upper_quartile = scores[: part_count // 4 + 1][-1]
+    count = int(np.count_nonzero(scores > _LATE_OUTLIER_RATIO * upper_quartile))
+    max_count = min(_MAX_LATE_OUTLIER_SHARE * part_count, len(scores) - rank)
+    is_valid = upper_quartile > 0 and count <= max_count and scores[rank - 1] <= max_threshold
+    return count if is_valid else 0

@@ -19,7 +19,7 @@ from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import decode_record
 from refbank.protocol.limits import validate_name
 from refbank.station.calibration.calibrator import read_stored_calibration
-from refbank.station.calibration.held_out_parts import PartsFile
+from refbank.station.calibration.parts_file import PartsFile, list_intact_paths
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import Properties
 from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
@@ -70,13 +70,14 @@ def _get_part_type_id(properties: Properties) -> str:
 
 
 def _write_export(directory: Path, properties: Properties, output: Path) -> Calibration:
-    if (stored := read_stored_calibration(directory)) is None:
+    stored = read_stored_calibration(directory)
+    if stored is None or not (paths := list_intact_paths(directory, stored[1])):
         raise NotFoundError(f"state_directory={directory} holds no intact calibration")
     calibration, parts, _ = stored
     files, defects = DefectFiles(directory), {}
     with zipfile.ZipFile(output, "w") as archive:
         with (
-            (directory / parts.name).open("rb") as source,
+            paths[0].open("rb") as source,
             archive.open(_PARTS_NAME, "w", force_zip64=True) as target,
         ):
             shutil.copyfileobj(source, target, 2**20)

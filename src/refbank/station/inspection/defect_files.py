@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.files import (
     create_directory,
     read_checked_file,
@@ -20,28 +21,48 @@ from refbank.vectors import Vectors
 logger = logging.getLogger(__name__)
 
 
+class Cover(msgspec.Struct, frozen=True):
+    """The bank rows that make a defect pass on one version; none if the threshold has risen."""
+
+    version: int
+    vector_ids: list[int]
+
+
 class KnownDefect(msgspec.Struct, frozen=True, kw_only=True):
     dimension: int
     digest: str  # of all its patches
     # Its farthest patches when it was registered, farthest first, and their distances then.
     sample_data: bytes
     sample_distances: list[float]
+    threshold: float | None = None  # at that time; None if a release before 0.5.0 registered it
     is_overridden: bool = False
+    overridden_cover: Cover | None = None  # None until the override has been checked
 
     def get_sample(self) -> Vectors:
         return np.frombuffer(self.sample_data, np.float32).reshape(-1, self.dimension)
 
 
 class DefectFiles:
+    """An index names the defects too, so that a lost file differs from a removed defect."""
+
     def __init__(self, state_directory: Path) -> None:
         self._directory = state_directory / "known-defects"
+        self._index_path = state_directory / "known-defect-ids"
 
     def _get_path(self, defect_id: str) -> Path:
         """The prefix keeps IDs apart on a file system that ignores case or reserves names."""
         return self._directory / f"{blake3(defect_id.encode()).hexdigest(4)}-{defect_id}.defect"
 
+    def _read_index(self) -> list[str]:
+        return read_state_file(self._index_path, list[str]) or []
+
     def list_defect_ids(self) -> list[str]:
-        return sorted(path.stem.partition("-")[2] for path in self._directory.glob("*.defect"))
+        file_ids = (path.stem.partition("-")[2] for path in self._directory.glob("*.defect"))
+        return sorted({*file_ids, *self._read_index()})
+
+    def update_index(self) -> None:
+        if (defect_ids := self.list_defect_ids()) != self._read_index():
+            write_state_file(self._index_path, defect_ids)
 
     def read_defect(self, defect_id: str) -> tuple[KnownDefect, Vectors] | None:
         """Return None if the file is missing or corrupt."""
@@ -55,7 +76,10 @@ class DefectFiles:
         create_directory(self._directory)
         encoded = msgspec.msgpack.encode((defect, patches.tobytes()))
         write_checked_file(self._get_path(defect_id), encoded)
+        self.update_index()
 
     def delete_defect(self, defect_id: str) -> None:
+        write_state_file(self._index_path, [i for i in self.list_defect_ids() if i != defect_id])
         self._get_path(defect_id).unlink(missing_ok=True)
-        sync_directory(self._directory)
+        if self._directory.exists():
+            sync_directory(self._directory)

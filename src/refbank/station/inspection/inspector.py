@@ -18,6 +18,7 @@ from refbank.protocol.scores import ScoreResult
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.scorer import BankScorer
 from refbank.station.calibration.calibrator import Calibrator, Threshold
+from refbank.station.calibration.part_model import PartModel
 from refbank.station.calibration.part_shapes import check_grid_width
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.floor import VersionFloor
@@ -199,18 +200,27 @@ class Inspector:
             calibration_version=threshold.calibration.version,
             needs_recalibration=threshold.needs_recalibration,
         )
+        model = threshold.model
+        check_grid_width(shape, model.min_patch_count, model.max_patch_count, "patches")
         # A missing patch may hold a defect, but cannot lower the score: a "fail" stands.
-        min_patch_count = self.min_patch_count or threshold.min_patch_count
-        check_grid_width(shape, min_patch_count, "patches")
-        if verdict.outcome == "pass" and len(distances) < min_patch_count:
-            reason = (
-                f"the part is incomplete: patches has {len(distances)} rows; expected at least "
-                f"min_patch_count={min_patch_count}"
-                + _BATCH_HINT
-                * (min_patch_count % len(distances) == 0)
-            )
-            verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        if verdict.outcome == "pass" and (reason := self._check_patch_count(len(distances), model)):
+            return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         return verdict
+
+    def _check_patch_count(self, patch_count: int, model: PartModel) -> str | None:
+        """Return why an array of `patch_count` patches is not one whole part, if so."""
+        if patch_count < (min_patch_count := self.min_patch_count or model.min_patch_count):
+            return (
+                f"the part is incomplete: patches has {patch_count} rows; expected at least "
+                f"min_patch_count={min_patch_count}"
+            ) + _BATCH_HINT * (min_patch_count % patch_count == 0)
+        if patch_count > model.patch_count_limit:
+            return (
+                f"patches has {patch_count} rows, but the largest calibration part has "
+                f"{model.max_patch_count}; expected one part, not a batch, and whole parts as the "
+                "items of normal_parts"
+            )
+        return None
 
     def prepare_version(self, scorer: LocalScorer, manifest: Manifest) -> None:
         """Compute the threshold, fill the search's caches and store the floor ahead of time."""

@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import logging
+import math
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,8 +23,10 @@ from refbank.errors import (
 )
 from refbank.protocol.call_options import Priority
 from refbank.protocol.scores import ScoreResult
-from refbank.station.calibration.calibrator import Threshold
-from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
+from refbank.station.calibration.calibrator import Calibrator
+from refbank.station.disk_worker import DiskWorker
+from refbank.station.inspection.defect_covers import CoverTracer, find_cover
+from refbank.station.inspection.defect_files import Cover, DefectFiles, KnownDefect
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import KnownDefectState, Verdict
 from refbank.vectors import Vectors, compute_vectors_digest
@@ -29,7 +34,6 @@ from refbank.vectors import Vectors, compute_vectors_digest
 MAX_DEFECT_COUNT = 200  # Their samples are then as large as two parts.
 _SAMPLE_PATCH_COUNT = 8
 _CACHED_VERSION_COUNT = 2  # the replica's current version, and the one that it prepares
-_TRACE_TIMEOUT_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -38,25 +42,30 @@ logger = logging.getLogger(__name__)
 class _Score:
     """Of one defect on one version."""
 
+    sample_result: ScoreResult
     lower_bound: float  # the score of its sample
     exact_score: float | None = None  # computed only once the bound is within a threshold
-    # The rows that are nearer to its sample than the bank was at its registration.
-    new_vector_ids: list[int]
-    contribution_ids: list[str] | None = None  # None until those rows have been traced
 
 
 def _create_score(defect: KnownDefect, result: ScoreResult, start: int) -> _Score:
     rows = slice(start, start + len(defect.sample_distances))
-    is_nearer = result.distances[rows] < np.array(defect.sample_distances, np.float32)
+    distances, vector_ids = result.distances[rows], result.vector_ids[rows]
     return _Score(
-        lower_bound=float(result.distances[rows].max()),
-        new_vector_ids=result.vector_ids[rows][is_nearer].tolist(),
+        sample_result=ScoreResult(result.version, result.digest, distances, vector_ids),
+        lower_bound=float(distances.max()),
     )
+
+
+def _remove_override(defect: KnownDefect) -> KnownDefect:
+    return msgspec.structs.replace(defect, is_overridden=False, overridden_cover=None)
 
 
 def _describe_cause(state: KnownDefectState) -> str:
     if state.is_corrupt:
-        return f"the stored defect_id={state.defect_id!r} is corrupt; add it again or remove it"
+        return (
+            f"the stored defect_id={state.defect_id!r} is missing or corrupt; add it again or "
+            "remove it"
+        )
     cause = (
         f"retract the contributions {', '.join(state.contribution_ids)}"
         if state.contribution_ids
@@ -69,24 +78,44 @@ def _describe_cause(state: KnownDefectState) -> str:
 
 
 class KnownDefects:
-    """Thread-safe. Its dictionaries are replaced, never mutated, so a verdict needs no lock."""
+    """Thread-safe. Its dictionaries are replaced, never mutated, so reading needs no lock."""
 
     def __init__(self, directory: Path, on_change: Callable[[], None]) -> None:
         """`on_change` is called when a defect starts or stops to pass, and after each edit."""
         self._files, self._on_change = DefectFiles(directory), on_change
-        self._lock = threading.Lock()
+        self._lock = threading.Lock()  # Verdicts take it too, so it is never held during I/O.
+        self._write_lock, self._disk = threading.Lock(), DiskWorker("read a known defect")
         self._defects: dict[str, KnownDefect | None] = {}  # None if its file is corrupt
         for defect_id in self._files.list_defect_ids():
             stored = self._files.read_defect(defect_id)
             self._defects[defect_id] = stored and stored[0]
         self._scores: dict[str, dict[str, _Score]] = {}  # by the version's and the defect's digest
         self._newest_version, self._passing = 0, dict[str, list[str]]()  # contribution IDs
+        self._covers: dict[str, Cover] = {}  # of the same defects
+        self._tracer = "", CoverTracer()  # with its version's digest
+        self._disk.submit(self._run_write, self._files.update_index)
+
+    def close(self) -> None:
+        self._disk.shutdown()
+
+    def _run_write(self, write: Callable[[], None]) -> None:
+        try:
+            with self._write_lock:
+                write()
+        except OSError as error:  # A full disk must not stop the line.
+            logger.error("cannot update the stored known defects: %s", error)
+
+    def _store_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
+        self._files.write_defect(defect_id, defect, patches)
+        with self._lock:
+            self._defects = self._defects | {defect_id: defect}
 
     def add_defect(self, defect_id: str, patches: Vectors, verdict: Verdict) -> None:
         """`verdict` is that of `patches`, with all distances."""
         digest, distances = compute_vectors_digest(patches), verdict.distances
-        with self._lock:
-            if not self._is_new(defect_id, digest):
+        with self._write_lock:
+            if (registered := self._find_registered(defect_id, digest)) is not None:
+                self._files.write_defect(defect_id, registered, patches)  # Its file may be lost.
                 return
             if verdict.threshold is None or verdict.score is None or distances is None:
                 raise InvalidInputError(f"cannot judge defect_id={defect_id!r}: {verdict.reason}")
@@ -102,54 +131,71 @@ class KnownDefects:
                 digest=digest,
                 sample_data=patches[indices].tobytes(),
                 sample_distances=distances[indices].tolist(),
+                threshold=verdict.threshold,
             )
-            self._files.write_defect(defect_id, defect, patches)
-            self._defects = self._defects | {defect_id: defect}
+            self._store_defect(defect_id, defect, patches)
         self._on_change()
 
     def import_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
         """Register a defect of another PC, even if it passes now. Its override ends."""
-        defect = msgspec.structs.replace(defect, is_overridden=False)
-        with self._lock:
-            if self._is_new(defect_id, defect.digest):
-                self._files.write_defect(defect_id, defect, patches)
-                self._defects = self._defects | {defect_id: defect}
+        with self._write_lock:
+            self._find_registered(defect_id, defect.digest)
+            self._store_defect(defect_id, _remove_override(defect), patches)
         self._on_change()
 
-    def _is_new(self, defect_id: str, digest: str) -> bool:
-        """Return False if the defect is registered, and raise if it cannot be."""
+    def _find_registered(self, defect_id: str, digest: str) -> KnownDefect | None:
+        """Return None for a new defect, and raise if it cannot be registered."""
         if (stored := self._defects.get(defect_id)) is not None:
             if stored.digest == digest:
-                return False
+                return stored
             raise ConflictError(
                 f"defect_id={defect_id!r} has other patches; call remove_known_defect first"
             )
         if len(self._defects.keys() - {defect_id}) >= MAX_DEFECT_COUNT:
             raise InvalidInputError(f"a station holds at most {MAX_DEFECT_COUNT} known defects")
-        return True
+        return None
 
     def _check_exists(self, defect_id: str) -> None:
         if defect_id not in self._defects:
             raise NotFoundError(f"the station has no known defect with defect_id={defect_id!r:.80}")
 
     def remove_defect(self, defect_id: str) -> None:
-        with self._lock:
+        with self._write_lock:
             self._check_exists(defect_id)
             self._files.delete_defect(defect_id)
-            self._defects = {key: d for key, d in self._defects.items() if key != defect_id}
-            self._passing = {key: ids for key, ids in self._passing.items() if key != defect_id}
+            with self._lock:
+                self._defects = {key: d for key, d in self._defects.items() if key != defect_id}
+                self._passing = {key: ids for key, ids in self._passing.items() if key != defect_id}
         self._on_change()
 
-    def set_override(self, defect_id: str, is_overridden: bool) -> None:
-        with self._lock:
+    def override_defect(self, defect_id: str) -> None:
+        with self._write_lock:
             self._check_exists(defect_id)
             if (stored := self._files.read_defect(defect_id)) is None:
                 raise InvalidInputError(f"defect_id={defect_id!r} is corrupt; remove it instead")
-            defect = msgspec.structs.replace(stored[0], is_overridden=is_overridden)
-            self._files.write_defect(defect_id, defect, stored[1])
-            self._defects = self._defects | {defect_id: defect}
-        logger.warning("known defect_id=%r has is_overridden=%s", defect_id, is_overridden)
+            cover = self._covers.get(defect_id) if defect_id in self._passing else None
+            defect = msgspec.structs.replace(stored[0], is_overridden=True, overridden_cover=cover)
+            self._store_defect(defect_id, defect, stored[1])
+        logger.warning("known defect_id=%r has is_overridden=True", defect_id)
         self._on_change()
+
+    def _update_override(self, defect_id: str, previous: KnownDefect, defect: KnownDefect) -> None:
+        """Apply the change at once, unless a caller has made another, and store it afterwards."""
+
+        def rewrite_defect() -> None:
+            if (current := self._defects.get(defect_id)) is None:
+                return
+            if (stored := self._files.read_defect(defect_id)) is not None:
+                self._files.write_defect(defect_id, current, stored[1])
+
+        with self._lock:
+            if self._defects.get(defect_id) is not previous:
+                return
+            self._defects = self._defects | {defect_id: defect}
+        self._disk.submit(self._run_write, rewrite_defect)
+        if not defect.is_overridden:
+            logger.warning("known defect_id=%r has failed, so its override has ended", defect_id)
+            self._on_change()
 
     def list_states(self) -> list[KnownDefectState]:
         with self._lock:
@@ -198,7 +244,10 @@ class KnownDefects:
         for defect_id, score in self._score_samples(bank, version, priority).items():
             if score.lower_bound > threshold:
                 continue
-            if score.exact_score is None and (stored := self._files.read_defect(defect_id)):
+            read_defect = functools.partial(self._files.read_defect, defect_id)
+            if score.exact_score is None and (
+                stored := self._disk.run_operation(read_defect, bank.timeout_seconds)
+            ):
                 result = bank.score_patches(
                     stored[1], version=version[0], top_count=1, priority=priority
                 )
@@ -207,67 +256,99 @@ class KnownDefects:
                 passing[defect_id] = score
         return passing
 
-    def _trace_rows(self, bank: PartTypeClient, score: _Score, *, is_retry: bool) -> list[str]:
-        """A verdict tries only once, so that it does not wait for an unreachable cluster again."""
-        if score.contribution_ids is None or (is_retry and not score.contribution_ids):
-            score.contribution_ids = []
-            try:
-                records = [
-                    bank.client.trace_vector(
-                        bank.part_type, vector_id, timeout_seconds=_TRACE_TIMEOUT_SECONDS
-                    )
-                    for vector_id in score.new_vector_ids
-                ]
-                score.contribution_ids = [*{r.receipt.contribution_id: None for r in records}]
-            except RefbankError as error:
-                logger.warning("cannot trace the rows that cover a known defect: %s", error)
-        return score.contribution_ids
+    def _get_tracer(self, digest: str) -> CoverTracer:
+        if (entry := self._tracer)[0] != digest:
+            entry = self._tracer = digest, CoverTracer()
+        return entry[1]
+
+    def _check_override(
+        self,
+        bank: PartTypeClient,
+        tracer: CoverTracer,
+        defect_id: str,
+        cover: Cover,
+        deadline: float | None,
+    ) -> bool:
+        """Return whether an override applies to a defect that would pass."""
+        if (defect := self._defects.get(defect_id)) is None or not defect.is_overridden:
+            return False
+        earlier = defect.overridden_cover
+        if earlier is not None and earlier.vector_ids == cover.vector_ids:
+            return True
+        has_gap = earlier is not None and tracer.has_gap(bank, earlier, cover, deadline)
+        if has_gap is not None and cover.version >= self._newest_version:
+            updated = msgspec.structs.replace(defect, overridden_cover=cover)
+            self._update_override(
+                defect_id, defect, _remove_override(defect) if has_gap else updated
+            )
+        return has_gap is False
 
     def _check_version(
-        self, bank: PartTypeClient, version: tuple[int, str], threshold: float, priority: Priority
+        self,
+        bank: PartTypeClient,
+        version: tuple[int, str],
+        threshold: float,
+        max_threshold: float,
+        priority: Priority,
     ) -> list[KnownDefectState]:
-        passing = {
-            defect_id: self._trace_rows(bank, score, is_retry=priority == "background")
+        """Return the defects that block passes, and end the overrides of those that have failed.
+
+        A running recalibration may raise `threshold` to at most `max_threshold`.
+        """
+        deadline = time.monotonic() + bank.timeout_seconds / 2 if priority == "live" else None
+        defects, tracer = self._defects, self._get_tracer(version[1])
+        covers = {
+            defect_id: find_cover(defect, score.sample_result, threshold)
             for defect_id, score in self.find_passing(bank, version, threshold, priority).items()
+            if (defect := self._defects.get(defect_id)) is not None
         }
-        if version[0] > self._newest_version or passing != self._passing:
-            with self._lock:
-                has_changed = version[0] >= self._newest_version and passing != self._passing
-                if version[0] >= self._newest_version:
-                    self._newest_version, self._passing = version[0], passing
-            if has_changed:
-                logger.warning("on version %d, these known defects pass: %s", version[0], passing)
-                self._on_change()
-        if not passing and None not in self._defects.values():
+        if version[0] >= self._newest_version:
+            for defect_id, score in self._score_samples(bank, version, priority).items():
+                has_failed = (score.exact_score or score.lower_bound) > max_threshold
+                if has_failed and (defect := defects.get(defect_id)) and defect.is_overridden:
+                    self._update_override(defect_id, defect, _remove_override(defect))
+        blocking_ids = {
+            defect_id
+            for defect_id, cover in covers.items()
+            if not self._check_override(bank, tracer, defect_id, cover, deadline)
+        }
+        passing = tracer.trace_covers(bank, covers, deadline)
+        with self._lock:
+            has_changed = version[0] >= self._newest_version and passing != self._passing
+            if version[0] >= self._newest_version:
+                self._newest_version, self._passing, self._covers = version[0], passing, covers
+        if has_changed:
+            logger.warning("on version %d, these known defects pass: %s", version[0], passing)
+            self._on_change()
+        if not blocking_ids and None not in self._defects.values():
             return []
-        return [s for s in self._create_states(version[0], passing) if s.blocks_passes()]
+        states = self._create_states(version[0], passing)
+        return [state for state in states if state.is_corrupt or state.defect_id in blocking_ids]
 
     def check_verdict(self, verdict: Verdict, bank: PartTypeClient, digest: str) -> Verdict:
         """Turn a pass into "not_inspected" if a known defect would get the same verdict."""
         if not self._defects or verdict.outcome != "pass":
             return verdict
-        assert verdict.version is not None and verdict.threshold is not None
-        states = self._check_version(bank, (verdict.version, digest), verdict.threshold, "live")
+        version, threshold = verdict.version, verdict.threshold
+        assert version is not None and threshold is not None
+        max_threshold = threshold if verdict.calibration_version == version else math.inf
+        states = self._check_version(bank, (version, digest), threshold, max_threshold, "live")
         if not states:
             return verdict
         reason = _describe_cause(states[0]) + f" ({len(states)} defects in all)" * (len(states) > 1)
         return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
 
-    def check_newest_version(self, bank: PartTypeClient, threshold: Threshold | None) -> None:
-        """Keep the states current on an idle line, and end the overrides that are not needed."""
-        defects = {key: defect for key, defect in self._defects.items() if defect is not None}
-        if threshold is None or not defects:
+    def check_newest_version(self, bank: PartTypeClient, calibrator: Calibrator) -> None:
+        """Keep the states and the overrides current on an idle line."""
+        defects = [defect for defect in self._defects.values() if defect is not None]
+        if (threshold := calibrator.threshold) is None or not defects:
             return
         try:
-            probe = bank.score_background_patches(next(iter(defects.values())).get_sample()[:1])
-            version = probe.version, probe.digest
+            probe = bank.score_background_patches(defects[0].get_sample()[:1])
+            calibrator.request_version(probe.version)  # Until that ends, `value` may be too low.
             value = threshold.compute_value(bank, probe.version, "background")
-            self._check_version(bank, version, value, "background")
-            # Until a recalibration ends, `value` may be too low.
-            if threshold.calibration.version == probe.version:
-                passing = self.find_passing(bank, version, value, "background")
-                for defect_id, defect in defects.items():
-                    if defect.is_overridden and defect_id not in passing:
-                        self.set_override(defect_id, False)
+            is_exact = threshold.calibration.version == probe.version
+            max_value = value if is_exact else threshold.max_value
+            self._check_version(bank, (probe.version, probe.digest), value, max_value, "background")
         except (RefbankError, OSError) as error:
             logger.info("the next report or verdict checks the known defects: %s", error)

@@ -44,6 +44,7 @@ class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
 class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):
     false_reject_rate: float = 0.01
     exclude_outliers: bool = True
+    allow_young_bank: bool = False
     timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
 
 

@@ -1,0 +1,106 @@
+"""Which bank rows make a known defect pass, and which contributions they come from."""
+
+from __future__ import annotations
+
+import logging
+import time
+
+import numpy as np
+
+from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.scores import ScoreResult
+from refbank.station.inspection.defect_files import Cover, KnownDefect
+from refbank.station.part_type_client import PartTypeClient
+
+_TRACE_TIMEOUT_SECONDS = 1.0
+# To the distance at the registration. Normal rows come a little nearer as the bank grows.
+_MAX_DISTANCE_RATIO = 0.9
+
+logger = logging.getLogger(__name__)
+
+
+def find_cover(defect: KnownDefect, result: ScoreResult, threshold: float) -> Cover:
+    """Return the rows whose removal would make the defect fail. `result` is that of its sample.
+
+    A row counts only if it would also hide the patch at the threshold of the registration.
+    """
+    registered = np.array(defect.sample_distances, np.float32)
+    limits = np.minimum(_MAX_DISTANCE_RATIO * registered, defect.threshold or threshold)
+    is_covered = (result.distances <= limits) & (registered > threshold)
+    return Cover(result.version, [*dict.fromkeys(result.vector_ids[is_covered].tolist())])
+
+
+class CoverTracer:
+    """Asks the cluster about the rows of one version. Thread-safe.
+
+    A `deadline` is that of a verdict. Once a request has failed, verdicts send no more of them.
+    """
+
+    def __init__(self) -> None:
+        self._records: dict[int, ContributionRecord] = {}  # by vector ID
+        self._has_failed = False
+
+    def _compute_timeout(self, bank: PartTypeClient, deadline: float | None) -> float:
+        if deadline is None:
+            return bank.timeout_seconds
+        if self._has_failed or (seconds := deadline - time.monotonic()) <= 0:
+            raise UnavailableError("the rows are traced in the background")
+        return min(seconds, _TRACE_TIMEOUT_SECONDS)
+
+    def _record_failure(self, error: RefbankError) -> None:
+        if not self._has_failed:
+            logger.warning("cannot trace the rows that cover a known defect: %s", error)
+        self._has_failed = True
+
+    def _trace_rows(
+        self, bank: PartTypeClient, vector_ids: list[int], deadline: float | None
+    ) -> None:
+        for vector_id in vector_ids:
+            if vector_id not in self._records:
+                self._records[vector_id] = bank.client.trace_vector(
+                    bank.part_type, vector_id, timeout_seconds=self._compute_timeout(bank, deadline)
+                )
+
+    def trace_covers(
+        self, bank: PartTypeClient, covers: dict[str, Cover], deadline: float | None
+    ) -> dict[str, list[str]]:
+        """Return the contribution IDs of each cover, as far as they are known."""
+        if deadline is not None:
+            deadline = min(deadline, time.monotonic() + _TRACE_TIMEOUT_SECONDS)
+        try:
+            self._trace_rows(bank, [i for c in covers.values() for i in c.vector_ids], deadline)
+        except RefbankError as error:
+            self._record_failure(error)
+        names = {key: item.receipt.contribution_id for key, item in self._records.copy().items()}
+        return {
+            key: [*dict.fromkeys(names[i] for i in cover.vector_ids if i in names)]
+            for key, cover in covers.items()
+        }
+
+    def has_gap(
+        self, bank: PartTypeClient, earlier: Cover, current: Cover, deadline: float | None
+    ) -> bool | None:
+        """Return whether a row of `earlier` left the bank before all rows of `current` were in it.
+
+        The defect then failed on a version that the station has not seen. None means unknown.
+        """
+        if not set(earlier.vector_ids) - set(current.vector_ids):
+            return False
+        try:
+            last_version = current.version - 1  # on which `current` may have been incomplete
+            if last_version > earlier.version and current.vector_ids:
+                self._trace_rows(bank, current.vector_ids, deadline)
+                last_version = max(self._records[i].version or 0 for i in current.vector_ids) - 1
+            if last_version <= earlier.version:
+                return False
+            removed_ids = bank.client.list_removed_vector_ids(
+                bank.part_type,
+                after_version=earlier.version,
+                version=last_version,
+                timeout_seconds=self._compute_timeout(bank, deadline),
+            )
+        except RefbankError as error:
+            self._record_failure(error)
+            return None
+        return bool(np.isin(earlier.vector_ids, removed_ids).any())

@@ -6,12 +6,14 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import shutil
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+import traceback
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Executor
 from pathlib import Path
-from typing import Any, Literal
+from typing import IO, Any, Literal
 
 import msgspec
 from aiohttp import web
@@ -27,10 +29,13 @@ from refbank.station.service.bodies import (
     ArrayQuery,
     EncodedPart,
     decode_body,
+    map_parts,
     spool_chunks,
-    spool_parts,
+    spool_items,
 )
 from refbank.station.service.metrics import ServiceMetrics
+from refbank.station.service.sync_schedule import SyncQueue
+from refbank.station.service.threads import CallThreads
 from refbank.station.station import Station
 
 MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES
@@ -59,6 +64,21 @@ class StationApi:
     state_directory: Path
     inspection_executor: Executor  # No sync or calibration can occupy its threads.
     metrics: ServiceMetrics = dataclasses.field(default_factory=ServiceMetrics)
+    threads: CallThreads = dataclasses.field(default_factory=CallThreads)
+    syncs: SyncQueue[messages.SyncResult] = dataclasses.field(default_factory=SyncQueue)
+
+    @contextlib.asynccontextmanager
+    async def _open_file(
+        self, open_file: Callable[..., IO[bytes]], **options: Any
+    ) -> AsyncIterator[IO[bytes]]:
+        file = await self.threads.run_call(open_file, **options)
+        try:
+            yield file
+        finally:
+            await self.threads.run_call(file.close)
+
+    async def _write_chunk(self, file: IO[bytes], chunk: bytes) -> None:
+        await self.threads.run_call(file.write, chunk)
 
     async def inspect_part(self, request: web.Request, query: messages.InspectionQuery) -> Verdict:
         """Judge one part. Only the outcome "pass" releases it; any error means "not_inspected"."""
@@ -77,7 +97,9 @@ class StationApi:
         self, _: web.Request, query: messages.AuditQuery
     ) -> list[VerdictRecord]:
         """List the stored verdicts, newest first."""
-        return await asyncio.to_thread(self.station.list_verdicts, query.part_id, limit=query.limit)
+        return await self.threads.run_call(
+            self.station.list_verdicts, query.part_id, limit=query.limit
+        )
 
     async def add_approved_patches(
         self, request: web.Request, query: messages.ApprovalQuery
@@ -86,12 +108,12 @@ class StationApi:
         patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
         add_patches = self.station.add_approved_patches
         return messages.Approval(
-            await asyncio.to_thread(add_patches, patches, **_get_options(query))
+            await self.threads.run_call(add_patches, patches, **_get_options(query))
         )
 
     async def confirm_batch(self, _: web.Request, query: messages.BatchQuery) -> messages.Done:
         """Share an approval batch that the state lists in unconfirmed_batch_ids."""
-        await asyncio.to_thread(self.station.confirm_batch, query.batch_id)
+        await self.threads.run_call(self.station.confirm_batch, query.batch_id)
         return messages.Done()
 
     async def withdraw_batch(
@@ -99,31 +121,49 @@ class StationApi:
     ) -> messages.Withdrawal:
         """Remove one approval batch from the bank and from all later uploads."""
         options = msgspec.structs.asdict(query)
-        return messages.Withdrawal(await asyncio.to_thread(self.station.withdraw_batch, **options))
+        return messages.Withdrawal(
+            await self.threads.run_call(self.station.withdraw_batch, **options)
+        )
 
     async def calibrate_threshold(
         self, request: web.Request, query: messages.CalibrationQuery
     ) -> Calibration:
         """Set the threshold from normal parts that were never approved."""
         check_body_size(request, MAX_SPOOLED_BYTES)
-        with tempfile.TemporaryFile(dir=self.state_directory) as file:
-            parts = await spool_parts(request, query, file)
-            calibrate = self.station.calibrate_threshold
-            return await asyncio.to_thread(calibrate, parts, **_get_options(query))
+
+        def calibrate_from_file() -> Calibration:
+            try:
+                return self.station.calibrate_threshold(
+                    map_parts(file, extents, query, request.content_type), **_get_options(query)
+                )
+            except Exception as error:
+                # Otherwise the event loop would free the mapping, which deletes the file.
+                traceback.clear_frames(error.__traceback__)
+                raise
+
+        async with self._open_file(tempfile.TemporaryFile, dir=self.state_directory) as file:
+            extents = await spool_items(request, functools.partial(self._write_chunk, file))
+            return await self.threads.run_call(calibrate_from_file)
 
     async def export_calibration(
         self, request: web.Request, query: messages.Query
     ) -> web.StreamResponse:
         """Download the calibration and the known defects, for a replacement PC."""
-        with tempfile.TemporaryDirectory(prefix=TEMPORARY_PREFIX, dir=self.state_directory) as name:
+        name = await self.threads.run_call(
+            tempfile.mkdtemp, "", TEMPORARY_PREFIX, self.state_directory
+        )
+        try:
             path = Path(name, "calibration.zip")
-            await asyncio.to_thread(self.station.export_calibration, path)
+            await self.threads.run_call(self.station.export_calibration, path)
             response = web.StreamResponse(headers={"Content-Type": "application/zip"})
-            response.content_length = path.stat().st_size
+            response.content_length = (await self.threads.run_call(path.stat)).st_size
             await response.prepare(request)
-            with path.open("rb") as file, contextlib.suppress(ConnectionError):
-                while chunk := await asyncio.to_thread(file.read, 2**20):
-                    await response.write(chunk)
+            async with self._open_file(path.open, mode="rb") as file:
+                with contextlib.suppress(ConnectionError):
+                    while chunk := await self.threads.run_call(file.read, 2**20):
+                        await response.write(chunk)
+        finally:
+            await self.threads.run_call(shutil.rmtree, name)
         return response
 
     async def import_calibration(
@@ -131,31 +171,32 @@ class StationApi:
     ) -> Calibration:
         """Continue an exported calibration on the current version, and add its known defects."""
         check_body_size(request, MAX_SPOOLED_BYTES)
-        with tempfile.TemporaryFile(dir=self.state_directory) as file:
-            await spool_chunks(request.content.iter_any(), file)
+        async with self._open_file(tempfile.TemporaryFile, dir=self.state_directory) as file:
+            write_chunk = functools.partial(self._write_chunk, file)
+            await spool_chunks(request.content.iter_any(), write_chunk)
             options = msgspec.structs.asdict(query)
-            return await asyncio.to_thread(self.station.import_calibration, file, **options)
+            return await self.threads.run_call(self.station.import_calibration, file, **options)
 
     async def add_known_defect(
         self, request: web.Request, query: messages.DefectPatchesQuery
     ) -> messages.Done:
         """Register a defective part that fails now. While it would pass, no part passes."""
         patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
-        await asyncio.to_thread(self.station.add_known_defect, patches, **_get_options(query))
+        await self.threads.run_call(self.station.add_known_defect, patches, **_get_options(query))
         return messages.Done()
 
     async def override_known_defect(
         self, _: web.Request, query: messages.DefectQuery
     ) -> messages.Done:
         """Let parts pass although this defect would, until it fails again."""
-        await asyncio.to_thread(self.station.override_known_defect, query.defect_id)
+        await self.threads.run_call(self.station.override_known_defect, query.defect_id)
         return messages.Done()
 
     async def remove_known_defect(
         self, _: web.Request, query: messages.DefectQuery
     ) -> messages.Done:
         """Delete a known defect."""
-        await asyncio.to_thread(self.station.remove_known_defect, query.defect_id)
+        await self.threads.run_call(self.station.remove_known_defect, query.defect_id)
         return messages.Done()
 
     async def sync_contributions(
@@ -163,11 +204,13 @@ class StationApi:
     ) -> messages.SyncResult:
         """Sync now, in addition to the service's schedule."""
 
-        def run_sync() -> messages.SyncResult:
-            receipts = self.station.sync_contributions(timeout_seconds=query.timeout_seconds)
+        def run_sync(timeout_seconds: float) -> messages.SyncResult:
+            receipts = self.station.sync_contributions(timeout_seconds=timeout_seconds)
             return messages.SyncResult(receipts, self.station.get_state().last_sync_error)
 
-        result = await asyncio.to_thread(run_sync)
+        result = await self.syncs.request_sync(
+            lambda seconds: self.threads.run_call(run_sync, seconds), query.timeout_seconds
+        )
         if result.error is None:
             self.metrics.last_sync_time.set_to_current_time()
         return result
@@ -179,16 +222,16 @@ class StationApi:
         self, _: web.Request, query: messages.ReadinessQuery
     ) -> messages.Done:
         """Succeed once the station can score, or give the reason why it cannot."""
-        await asyncio.to_thread(self.station.wait_until_ready, query.timeout_seconds)
+        await self.threads.run_call(self.station.wait_until_ready, query.timeout_seconds)
         return messages.Done()
 
     async def get_state(self, _: web.Request, query: messages.Query) -> StationState:
         """Read what the station holds locally."""
-        return await asyncio.to_thread(self.station.get_state)
+        return await self.threads.run_call(self.station.get_state)
 
     async def get_metrics(self, _: web.Request, query: messages.Query) -> web.Response:
         """Read the metrics as Prometheus text."""
-        body = self.metrics.encode_metrics(await asyncio.to_thread(self.station.get_state))
+        body = self.metrics.encode_metrics(await self.threads.run_call(self.station.get_state))
         return web.Response(body=body, content_type="text/plain", charset="utf-8")
 
 

@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import asyncio
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import IO, Annotated, Any, Literal
 
@@ -22,6 +21,8 @@ MULTIPART_TYPE = "multipart/form-data"
 _CHUNK_BYTES = 2**20
 _NPY_MAGIC = b"\x93NUMPY"
 
+ChunkWriter = Callable[[bytes], Awaitable[object]]
+Extent = tuple[str, int, int]  # an item's name, and its start and end in the file
 Shape = Annotated[str, Meta(pattern=r"^\d{1,9}(,\d{1,9}){1,4}$")]
 
 
@@ -78,33 +79,43 @@ async def _read_items(request: web.Request) -> AsyncIterator[tuple[str, AsyncIte
         yield f"the field {field.filename or field.name!r:.200}", _read_field(field)
 
 
-async def spool_chunks(chunks: AsyncIterator[bytes], file: IO[bytes]) -> None:
+async def spool_chunks(
+    chunks: AsyncIterator[bytes], write_chunk: ChunkWriter, offset: int = 0
+) -> int:
+    """Return the offset after the last chunk."""
     async for chunk in chunks:
-        if file.tell() + len(chunk) > MAX_SPOOLED_BYTES:
+        if (offset := offset + len(chunk)) > MAX_SPOOLED_BYTES:
             raise InvalidInputError(f"the body exceeds the limit of {MAX_SPOOLED_BYTES} bytes")
-        await asyncio.to_thread(file.write, chunk)  # A slow disk must not delay verdicts.
+        await write_chunk(chunk)
+    return offset
 
 
-async def spool_parts(request: web.Request, query: ArrayQuery, file: IO[bytes]) -> list[Any]:
-    """Copy the body to `file`, and return its parts as views of that file.
+async def spool_items(request: web.Request, write_chunk: ChunkWriter) -> list[Extent]:
+    """Write each multipart field, or the whole body."""
+    extents, end = list[Extent](), 0
+    try:
+        async for name, chunks in _read_items(request):
+            start, end = end, await spool_chunks(chunks, write_chunk, end)
+            extents.append((name, start, end))
+    except ValueError as error:
+        raise InvalidInputError(f"cannot read the body: {error}") from error
+    if end == 0:
+        raise InvalidInputError("the body is empty; expected normal parts")
+    return extents
+
+
+def map_parts(
+    file: IO[bytes], extents: list[Extent], query: ArrayQuery, content_type: str
+) -> list[Any]:
+    """Return the parts of a spooled body as views of `file`. Blocks.
 
     The body is one array whose first axis counts the parts, or a multipart form with one part in
     each field.
     """
-    extents: list[tuple[str, int, int]] = []
-    try:
-        async for name, chunks in _read_items(request):
-            start = file.tell()
-            await spool_chunks(chunks, file)
-            extents.append((name, start, file.tell()))
-    except ValueError as error:
-        raise InvalidInputError(f"cannot read the body: {error}") from error
-    if file.tell() == 0:
-        raise InvalidInputError("the body is empty; expected normal parts")
     file.flush()
     content = np.memmap(file, mode="r").data
     arrays = [decode_body(content[start:end], query, name) for name, start, end in extents]
-    if request.content_type == MULTIPART_TYPE:
+    if content_type == MULTIPART_TYPE:
         return arrays
     if arrays[0].ndim < 3:
         raise InvalidInputError(

@@ -20,6 +20,7 @@ from refbank.errors import InvalidInputError
 from refbank.station.service.api import TEMPORARY_PREFIX, StationApi
 from refbank.station.service.application import create_application
 from refbank.station.service.config import ServiceConfig, provide_api_token
+from refbank.station.service.log_queue import queue_log_records
 from refbank.station.service.sync_schedule import run_syncs
 from refbank.station.station import INSPECTION_TIMEOUT_SECONDS, Station
 from refbank.system.memory import reuse_request_buffers
@@ -84,6 +85,7 @@ def run_service(config: ServiceConfig) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     reuse_request_buffers()
     with contextlib.ExitStack() as stack:
+        stack.enter_context(queue_log_records())
         client = stack.enter_context(Client.from_config(config.client_config))
         station = stack.enter_context(open_station(client, config))
         for path in config.state_directory.glob(f"{TEMPORARY_PREFIX}*/calibration.zip"):
@@ -91,4 +93,5 @@ def run_service(config: ServiceConfig) -> None:
         executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
         gc.freeze()
         api = StationApi(station, config.state_directory, executor)
+        stack.callback(api.threads.close)
         run_coroutine(_serve_until_stopped(api, config))

@@ -1,4 +1,4 @@
-"""The service's periodic sync."""
+"""When the service syncs: periodically, and on request."""
 
 from __future__ import annotations
 
@@ -6,11 +6,36 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
 
 _MAX_FIRST_DELAY_SECONDS = 60.0  # A PC that restarts more often than the interval still syncs.
 _MAX_RETRY_DELAY_SECONDS = 300.0
 
 logger = logging.getLogger(__name__)
+
+
+class SyncQueue(Generic[T]):
+    """Requests share the next sync. A running one may miss their approvals, so none joins that."""
+
+    def __init__(self) -> None:
+        self._lock, self._timeout_seconds = asyncio.Lock(), 0.0
+        self._queued: asyncio.Task[T] | None = None
+
+    async def request_sync(
+        self, run_sync: Callable[[float], Awaitable[T]], timeout_seconds: float
+    ) -> T:
+        """`run_sync` gets the longest timeout of the requests that share it."""
+
+        async def run_queued_sync() -> T:
+            async with self._lock:
+                seconds, self._timeout_seconds, self._queued = self._timeout_seconds, 0.0, None
+                return await run_sync(seconds)
+
+        self._timeout_seconds = max(self._timeout_seconds, timeout_seconds)
+        self._queued = self._queued or asyncio.create_task(run_queued_sync())
+        return await asyncio.shield(self._queued)
 
 
 def select_sync_delay(interval_seconds: float, has_succeeded: bool | None, jitter: float) -> float:

@@ -1,5 +1,6 @@
 import json
 import re
+import shutil
 import sqlite3
 import threading
 
@@ -11,6 +12,7 @@ from refbank.cli.main import main
 from refbank.station.audit import store, trail
 from refbank.station.audit.explanation import explain_verdict
 from refbank.station.audit.records import VerdictRecord
+from refbank.testing.waiting import wait_until
 
 
 @pytest.fixture
@@ -117,6 +119,47 @@ def test_stalled_disk_delays_no_verdict(station, line, monkeypatch):
     finally:
         released.set()
     assert [r.score for r in station.list_verdicts()] == [v.score for v in reversed(verdicts)]
+
+
+@pytest.mark.parametrize("stored_count", [1, 200])
+def test_crash_loses_no_returned_verdict(tmp_path, monkeypatch, capsys, stored_count):
+    monkeypatch.setattr(trail, "_APPEND_TIMEOUT_SECONDS", 120, raising=False)
+    (directory := tmp_path / "running").mkdir()
+    records = [
+        VerdictRecord(part_id=f"A-{index}", inspected_at=index, outcome="not_inspected")
+        for index in range(stored_count + 3)
+    ]
+    audit = trail.AuditTrail(directory, "door", store.MIN_BUDGET_BYTES)
+    for record in records[:stored_count]:
+        audit.add_record(record)
+    wait_until(
+        lambda: (
+            len(store.read_records(directory / store.AUDIT_FILE_NAME, None, 999)) == stored_count
+        )
+    )
+    released = threading.Event()
+    with monkeypatch.context() as patch:
+        patch.setattr(store.AuditWriter, "append_records", lambda *_: released.wait())
+        for record in records[stored_count:]:
+            audit.add_record(record)
+        crashed_directory = shutil.copytree(directory, tmp_path / "crashed")
+        released.set()
+        audit.close()
+    assert run_explain(capsys, records[-1].part_id, "--state-directory", crashed_directory)[0] == 0
+    for _ in range(2):
+        trail.AuditTrail(crashed_directory, "door", store.MIN_BUDGET_BYTES).close()
+        path = crashed_directory / store.AUDIT_FILE_NAME
+        assert store.read_records(path, None, 999, newest_first=False) == records
+
+
+def test_reason_with_a_surrogate_blocks_no_later_record(station, line):
+    class UnreadablePart:
+        def __array__(self, *_, **__):
+            raise errors.UnavailableError("cannot read /images/\udcff")
+
+    station.inspect_part(UnreadablePart(), part_id="A-1")
+    station.inspect_part(line.sample_patches(20), part_id="A-2")
+    assert [record.part_id for record in station.list_verdicts()] == ["A-2", "A-1"]
 
 
 def test_full_disk_is_reported_and_queued_verdicts_are_stored_later(station, line, monkeypatch):

@@ -14,6 +14,7 @@ from refbank.cli.output import format_time, format_value, print_fields, print_js
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.server.logs import configure_logging
+from refbank.station.audit.crash_log import read_all_records
 from refbank.station.audit.explanation import Explanation, explain_verdict
 from refbank.station.audit.records import validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
@@ -143,11 +144,16 @@ def explain_part(
     if not state_directory.is_dir():
         raise InvalidInputError(f"state_directory={state_directory} is not a directory")
     path = state_directory / AUDIT_FILE_NAME
-    records, part_type = read_records(path, validate_part_id(part_id), limit), read_part_type(path)
-    if not records or part_type is None:
+    records = read_all_records(state_directory, validate_part_id(part_id), limit)
+    if not records:
         oldest = read_records(path, None, 1, newest_first=False)
         extent = f"starts at {format_time(oldest[0].inspected_at)}" if oldest else "is empty"
         raise NotFoundError(f"{path} has no verdict for part_id={part_id!r}; the trail {extent}")
+    # After a crash during the first verdict, only the crash log has a record.
+    part_type = (
+        read_part_type(path)
+        or read_stored_properties(state_directory / DATABASE_FILE_NAME).part_type
+    )
     with Client.from_config(client_config) if client_config else contextlib.nullcontext() as client:
         explanations = [explain_verdict(client, part_type, record) for record in records]
     if as_json:

@@ -56,7 +56,9 @@ def create_record(
         part_id=part_id,
         inspected_at=float(inspected_at),
         outcome=verdict.outcome,
-        reason=verdict.reason and verdict.reason[:_MAX_REASON_LENGTH],
+        # A quoted path may hold surrogates, which JSON cannot encode.
+        reason=verdict.reason
+        and verdict.reason[:_MAX_REASON_LENGTH].encode(errors="replace").decode(),
         score=verdict.score,
         threshold=verdict.threshold,
         version=verdict.version,

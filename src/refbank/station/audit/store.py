@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,6 +11,7 @@ import msgspec
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.sqlite_reads import read_database
 
 AUDIT_FILE_NAME = "audit.sqlite"
 AUDIT_FORMAT_VERSION = 1
@@ -81,15 +81,15 @@ class AuditWriter:
 
 def _run_query(path: Path, statement: str, *parameters: object) -> list[str]:
     """Return the first column; nothing if no station has created the file yet."""
-    if not path.exists():
-        return []
+
+    def read_rows(connection: sqlite3.Connection) -> list[str]:
+        if (found_version := _read_pragma(connection, "user_version")) == 0:
+            return []
+        check_format_version(found_version, AUDIT_FORMAT_VERSION, str(path))
+        return [row[0] for row in connection.execute(statement, parameters)]
+
     try:
-        uri = f"{path.absolute().as_uri()}?mode=ro"
-        with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
-            if (found_version := _read_pragma(connection, "user_version")) == 0:
-                return []
-            check_format_version(found_version, AUDIT_FORMAT_VERSION, str(path))
-            return [row[0] for row in connection.execute(statement, parameters)]
+        return read_database(path, "ro", read_rows) if path.exists() else []
     except sqlite3.OperationalError as error:
         raise UnavailableError(f"cannot read {path}: {error}") from error
     except sqlite3.DatabaseError as error:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import contextlib
 import itertools
 import logging
 import sqlite3
@@ -11,14 +12,17 @@ import time
 from pathlib import Path
 
 from refbank.errors import InvalidInputError
+from refbank.station.audit.crash_log import CrashLog, read_all_records, read_unstored_records
 from refbank.station.audit.records import VerdictRecord, validate_part_id
-from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter, read_records
+from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter
+from refbank.station.disk_worker import DiskWorker, StalledDiskError
 
 DEFAULT_AUDIT_BUDGET_BYTES = 2 * 2**30
 _MAX_QUEUED_COUNT = 100_000  # 14 hours at 2 parts a second
 _TRANSACTION_RECORD_COUNT = 32  # bounds the pages that one transaction adds to the log
 _RETRY_DELAY_SECONDS = 1.0
 _FLUSH_TIMEOUT_SECONDS = 10.0
+_APPEND_TIMEOUT_SECONDS = 0.05  # An append takes microseconds, unless the file system is blocked.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 logger = logging.getLogger(__name__)
@@ -35,7 +39,9 @@ class AuditTrail:
         self._path, self._part_type = directory / AUDIT_FILE_NAME, part_type
         self._budget_bytes = int(budget_bytes)
         self._writer: AuditWriter | None = None
-        self._queue: collections.deque[VerdictRecord] = collections.deque()
+        self._queue = collections.deque(read_unstored_records(directory))
+        self._crash_log = CrashLog(directory, len(self._queue))
+        self._log_writer = DiskWorker("log a verdict")
         self._changed, self._is_stopping = threading.Condition(), False
         self._stored_count = 0
         self.dropped_count = 0  # records that found the queue full
@@ -49,15 +55,31 @@ class AuditTrail:
             self._is_stopping = True
             self._changed.notify_all()
         self._thread.join()
+        self._log_writer.shutdown()
+        self._crash_log.close()
+        if not self._queue:
+            self._crash_log.delete_files()
 
     def add_record(self, record: VerdictRecord) -> None:
-        """Never waits for the disk."""
+        """Return once the operating system has the record. Never waits for a sync."""
+        if not self._thread.is_alive():  # The trail is closed, or belongs to a parent process.
+            return
         with self._changed:
-            if len(self._queue) < _MAX_QUEUED_COUNT:
-                self._queue.append(record)
-                self._changed.notify_all()
-            else:
+            if len(self._queue) >= _MAX_QUEUED_COUNT:
                 self.dropped_count += 1
+                return
+            self._queue.append(record)
+            number = self._stored_count + len(self._queue)
+        try:
+            # RuntimeError: another thread has closed the trail.
+            with contextlib.suppress(OSError, StalledDiskError, RuntimeError):
+                self._log_writer.run_operation(
+                    lambda: self._crash_log.append_record(record, number, self._stored_count),
+                    _APPEND_TIMEOUT_SECONDS,
+                )
+        finally:
+            with self._changed:  # Only now, so that the append does not compete with the sync.
+                self._changed.notify_all()
 
     def list_records(self, part_id: str | None, limit: int) -> list[VerdictRecord]:
         """Return the newest records first, after a wait for those that are queued."""
@@ -68,7 +90,7 @@ class AuditTrail:
             self._changed.wait_for(
                 lambda: self._stored_count >= expected_count or self.error, _FLUSH_TIMEOUT_SECONDS
             )
-        return read_records(self._path, validate_part_id(part_id), limit)
+        return read_all_records(self._path.parent, validate_part_id(part_id), limit)
 
     def _close_writer(self) -> None:
         if self._writer is not None:

@@ -67,6 +67,11 @@ class Origins(msgspec.Struct, frozen=True, kw_only=True):
         matching = (item for item in self.approvals if item.approval.matches(approval))
         return [index for item in matching for index in item.row_indices]
 
+    def find_batch_rows(self, approval: Approval) -> list[int]:
+        """Return the rows of a batch that another upload has named."""
+        matching = (item for item in self.approvals if item.approval.is_same_batch(approval))
+        return [index for item in matching for index in item.row_indices]
+
 
 def decode_origins(encoded: bytes | memoryview, row_count: int) -> Origins:
     try:

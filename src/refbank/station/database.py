@@ -107,6 +107,7 @@ class Properties(msgspec.Struct, kw_only=True):
     part_type: str
     station_id: str
     dimension: int | None = None  # None until the cluster or the first batch tells it
+    is_dimension_inferred: bool = False  # from approvals only; `dimension` is None if they differ
     next_sequence: int = 1
     # The upload budget is a token bucket: this many vectors were spent as of `spent_at`.
     spent_vector_count: float = 0.0

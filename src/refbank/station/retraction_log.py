@@ -7,13 +7,13 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from refbank.client.sync_client import Client
-from refbank.errors import AuthenticationError, NotFoundError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.heads import HeadStatement
 from refbank.protocol.ledger import ContributionRecord, Withdrawal
 from refbank.protocol.withdrawals import RowSelection
@@ -47,23 +47,19 @@ def repeat_retraction(
     return result if isinstance(result, ContributionRecord) else record
 
 
-def repeat_withdrawals(
-    client: Client,
-    record: ContributionRecord,
-    withdrawals: Iterable[Withdrawal],
-    timeout_seconds: float,
+def repeat_withdrawal(
+    client: Client, record: ContributionRecord, item: Withdrawal, timeout_seconds: float
 ) -> None:
-    """Repeat those of `withdrawals` that a restore has removed from `record`."""
-    withdrawn_rows = {index for item in record.withdrawals for index in item.row_indices}
-    for item in withdrawals if record.retraction is None else ():
-        if not withdrawn_rows.issuperset(item.row_indices):
-            client.withdraw_rows(
-                record.receipt.part_type,
-                [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
-                reason=item.reason,
-                approval=item.approval,
-                timeout_seconds=timeout_seconds,
-            )
+    """Repeat `item` if a restore has removed it from `record`."""
+    is_recorded = set(item.row_indices).issubset(record.list_withdrawn_rows())
+    if not is_recorded and record.retracted_version is None:
+        client.withdraw_rows(
+            record.receipt.part_type,
+            [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
+            reason=item.reason,
+            approval=item.approval,
+            timeout_seconds=timeout_seconds,
+        )
 
 
 class RetractionLog:
@@ -126,6 +122,8 @@ class RetractionLog:
         ):
             if record.retraction is None and record.receipt.digest in self.digests:
                 repeat_retraction(self._client, record, timeout_seconds)
-            withdrawals = self.withdrawals.get(record.receipt.digest, ())
-            repeat_withdrawals(self._client, record, withdrawals, timeout_seconds)
+            for item in self.withdrawals.get(record.receipt.digest, ()):
+                # Each sync repeats a refused one, and reports the error.
+                with contextlib.suppress(InvalidInputError):
+                    repeat_withdrawal(self._client, record, item, timeout_seconds)
         self._store_state(msgspec.structs.replace(self._state, version=0))

@@ -75,7 +75,13 @@ class Withdrawals:
                 station_id=receipt.station_id, approval=None, contributions=(row,)
             )
         approval = msgspec.convert(origin, Approval, from_attributes=True)
-        age_seconds = max(origins.sent_at - (approval.approved_at or 0.0), 0.0)
+        if approval.approved_at is None:  # Only its station can find its other contributions.
+            indices = tuple(origins.list_rows(approval))
+            own = RowSelection(contribution_id=receipt.contribution_id, row_indices=indices)
+            return ApprovalSelection(
+                station_id=receipt.station_id, approval=approval, contributions=(own,)
+            )
+        age_seconds = max(origins.sent_at - approval.approved_at, 0.0)
         since = receipt.acknowledged_at - age_seconds - _CLOCK_MARGIN_SECONDS
         snapshot = await self._ingest.read_ledger(self._list_prefixes())
         rows = await self._archive.fetcher.read_locally(
@@ -84,12 +90,14 @@ class Withdrawals:
         for entry in Tail.decode(snapshot.records, self._name).contributions:
             if entry.receipt.station_id == receipt.station_id:
                 pending = await self._read_origins(entry.blob)
-                rows[entry.receipt.contribution_id] = pending.list_rows(approval) if pending else []
+                rows[entry.receipt.contribution_id] = (
+                    pending.find_batch_rows(approval) if pending else []
+                )
         for held in held_uploads.decode_held_entries(snapshot.records, self._name):
             if held.review.station_id == receipt.station_id:
                 with contextlib.suppress(MissingBlobError):  # It must not block the other rows.
                     if pending := await self._read_origins(held.blob):
-                        rows[held.review.contribution_id] = pending.list_rows(approval)
+                        rows[held.review.contribution_id] = pending.find_batch_rows(approval)
         contributions = tuple(
             RowSelection(contribution_id=key, row_indices=tuple(indices))
             for key, indices in rows.items()
@@ -106,7 +114,7 @@ class Withdrawals:
         table, indices = self._history.find_station_indices(station_id)
         for row in table[indices[table["acknowledged_at"][indices] >= since]]:
             origins = read_origins(self._archive.store.blobs, bytes(row["blob"]).hex())
-            if origins is not None and (row_indices := origins.list_rows(approval)):
+            if origins is not None and (row_indices := origins.find_batch_rows(approval)):
                 record = self._history.trace_vector(int(row["first_vector_id"]))
                 if record is not None and record.retraction is None:
                     rows[record.receipt.contribution_id] = row_indices
@@ -154,6 +162,8 @@ class Withdrawals:
         if record is not None and record.retracted_version is not None:
             plan.result.contribution_ids.append(contribution_id)
             return
+        if record is None and held is not None and held.review.rejection is not None:
+            return  # Its rows enter no version, and its blob is deleted.
         if not (indices := await self._select_rows(selection, request.approval, blob, row_count)):
             return
         withdrawal = Withdrawal(

@@ -13,6 +13,7 @@ from refbank.errors import InvalidInputError
 from refbank.station.calibration.part_model import PartModel, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
+from refbank.station.contributions.dimensions import get_confirmed_dimension, infer_dimension
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.database import Database
 from refbank.vectors import convert_to_array, reshape_to_rows
@@ -47,8 +48,8 @@ class Approvals:
         array = convert_to_array(patches, "patches")
         with self._database.open_transaction():
             with self._database.update_properties() as properties:
-                rows = reshape_to_rows(array, properties.dimension, name="patches")
-                properties.dimension = rows.shape[1]
+                rows = reshape_to_rows(array, get_confirmed_dimension(properties), name="patches")
+                infer_dimension(properties, rows.shape[1])
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
             batch_id = self._reference_set.add_batch(rows, part_id)

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-from typing import Literal
+from collections.abc import Container, Sequence
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -12,10 +12,9 @@ from numpy.typing import NDArray
 
 from refbank.protocol.ledger import Receipt
 from refbank.replication.threads import iterate_between_live_searches
+from refbank.station.contributions.reference_set import PatchOrigins, decode_patch_origins
 from refbank.station.database import Database
 from refbank.vectors import Vectors, compute_vectors_digest
-
-_QUARANTINED_ORIGIN = -1  # replaces the batch ID of a row that must not be sent
 
 Fingerprints = NDArray[np.uint64]
 
@@ -23,6 +22,27 @@ Fingerprints = NDArray[np.uint64]
 def compute_fingerprints(vectors: Vectors) -> Fingerprints:
     rows = iterate_between_live_searches(vectors)
     return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in rows), "<u8")
+
+
+def find_fingerprints(fingerprints: Fingerprints, others: Fingerprints) -> NDArray[np.intp]:
+    """Return each fingerprint's index in `others`, or -1."""
+    indices = {key: index for index, key in enumerate(others.tolist())}
+    return np.array([indices.get(key, -1) for key in fingerprints.tolist()], np.intp)
+
+
+def _choose_row_order(vectors: Vectors, excluded_digests: Container[str]) -> NDArray[np.intp]:
+    """Return indices of all rows whose digest is not excluded, unchanged if possible.
+
+    The digest identifies a contribution, so a removed one's rows need another order when they are
+    approved again. Once every rotation is used, as for a single row, a row is repeated.
+    """
+    indices = np.arange(len(vectors))
+    while True:
+        for shift in range(len(indices)):
+            order = np.roll(indices, shift)
+            if compute_vectors_digest(vectors[order]) not in excluded_digests:
+                return order
+        indices = np.append(indices, 0)
 
 
 class OutboxEntry(msgspec.Struct, kw_only=True):
@@ -48,6 +68,19 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     superset_digests: list[str] = []  # of the entries that it replaces
     withdrawn_batch_ids: list[int] = []  # whose rows the cluster has recorded as withdrawn
     copy_batch_ids: list[int] = []  # whose rows in it resemble a withdrawn batch
+    was_acknowledged: bool = False  # its rows were, by a cluster that has lost them
+    is_cancelled: bool = False  # The cluster lacks it, and refuses its sequence.
+
+    def is_removed(self) -> bool:
+        return self.is_retracted or self.review_state == "rejected"
+
+    def is_stored(self) -> bool:
+        """Return whether it is known to be acknowledged or held, and not retracted."""
+        return not self.is_retracted and (self.receipt is not None or self.review_state == "held")
+
+    def has_new_rows(self) -> bool:
+        """Return whether it is unsent, and not a resend of acknowledged rows."""
+        return self.is_unsent() and not self.was_acknowledged
 
     def is_unsent(self) -> bool:
         has_vectors = self.array_id is not None and not self.is_retracted
@@ -55,7 +88,7 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
 
     def is_suspect(self, quarantined_batch_ids: Sequence[int]) -> bool:
         """Return whether the cluster has it, unretracted, although it holds quarantined patches."""
-        if self.is_retracted or (self.receipt is None and self.review_state != "held"):
+        if not self.is_stored():
             return False
         return self.has_quarantined_rows or bool(self.list_suspect_batch_ids(quarantined_batch_ids))
 
@@ -85,53 +118,92 @@ class Outbox:
             properties.next_sequence = sequence + 1
         return sequence
 
+    def _insert_entry(
+        self,
+        vectors: Vectors,
+        origins: PatchOrigins,
+        removed_digests: Container[str],
+        **fields: Any,
+    ) -> OutboxEntry:
+        order = _choose_row_order(vectors, removed_digests)
+        vectors, origins = vectors[order], origins[order]
+        entry = OutboxEntry(
+            entry_id=self._database.insert_row("outbox", None, b""),
+            array_id=None,
+            byte_count=vectors.nbytes,
+            digest=compute_vectors_digest(vectors),
+            batch_ids=np.unique(origins["batch_id"]).tolist(),
+            **fields,
+        )
+        self.write_row_origins(entry, compute_fingerprints(vectors), origins)
+        self.write_vectors(entry, vectors, origins["batch_id"])
+        return entry
+
     def add_entry(
         self,
         vectors: Vectors,
-        origins: NDArray[np.int64],
+        origins: PatchOrigins,
         *,
+        removed_digests: Container[str],
         min_sequence: int,
         residual_radius: float,
         filter_threshold: float,
     ) -> None:
-        """`origins` holds the batch ID of each row of `vectors`."""
+        """`origins` has one item for each row. The entry gets none of `removed_digests`."""
         with self._database.open_transaction():
-            entry = OutboxEntry(
-                entry_id=self._database.insert_row("outbox", None, b""),
+            self._insert_entry(
+                vectors,
+                origins,
+                removed_digests,
                 sequence=self.allocate_sequence(min_sequence),
-                array_id=None,
-                byte_count=vectors.nbytes,
-                digest=compute_vectors_digest(vectors),
-                batch_ids=np.unique(origins).tolist(),
                 residual_radius=residual_radius,
                 filter_threshold=filter_threshold,
             )
-            self.write_vectors(entry, vectors, origins)
 
-    def replace_entry(self, entry: OutboxEntry, excluded_batch_ids: Sequence[int]) -> OutboxEntry:
-        """Move the rows that may be sent to a new entry, and return it.
+    def replace_entry(
+        self,
+        entry: OutboxEntry,
+        rows: tuple[Fingerprints, PatchOrigins],
+        excluded_batch_ids: Sequence[int],
+        removed_digests: Container[str],
+    ) -> OutboxEntry | None:
+        """Move those of its `rows` that may be sent to a new entry, and return it, if any may.
 
         `entry` stays without vectors, since some cluster may have acknowledged it.
         """
         with self._database.open_transaction():
             vectors = self.read_vectors(entry, excluded_batch_ids)
-            assert vectors is not None
-            origins = self.read_origins(entry)
-            origins = origins[~np.isin(origins, [_QUARANTINED_ORIGIN, *excluded_batch_ids])]
-            replacement = OutboxEntry(
-                entry_id=self._database.insert_row("outbox", None, b""),
+            self.delete_vectors(entry)
+            if vectors is None:
+                return None
+            fingerprints, origins = rows
+            return self._insert_entry(
+                vectors,
+                origins[find_fingerprints(compute_fingerprints(vectors), fingerprints)],
+                removed_digests,
                 sequence=entry.sequence,
-                array_id=None,
-                byte_count=vectors.nbytes,
-                digest=compute_vectors_digest(vectors),
-                batch_ids=np.unique(origins).tolist(),
                 residual_radius=entry.residual_radius,
                 filter_threshold=entry.filter_threshold,
                 superset_digests=[*entry.superset_digests, entry.digest],
+                copy_batch_ids=entry.copy_batch_ids if entry.was_acknowledged else [],
+                was_acknowledged=entry.was_acknowledged,
+                is_cancelled=entry.is_cancelled,
             )
-            self.delete_vectors(entry)
-            self.write_vectors(replacement, vectors, origins)
-        return replacement
+
+    def write_row_origins(
+        self, entry: OutboxEntry, fingerprints: Fingerprints, origins: PatchOrigins
+    ) -> None:
+        """They never change, and outlive the entry's vectors and the eviction of its patches."""
+        with self._database.open_transaction():
+            for table, array in (("fingerprints", fingerprints), ("upload_rows", origins)):
+                statement = f"REPLACE INTO {table} VALUES (?, ?, ?)"
+                last_batch_id = max(entry.batch_ids)
+                self._database.run_query(statement, entry.entry_id, last_batch_id, array.tobytes())
+
+    def read_patch_origins(self, entry: OutboxEntry) -> PatchOrigins | None:
+        statement = "SELECT data FROM upload_rows WHERE entry_id = ?"
+        rows = self._database.run_query(statement, entry.entry_id)
+        return decode_patch_origins(rows[0][0]) if rows else None
 
     def write_vectors(
         self, entry: OutboxEntry, vectors: Vectors, origins: NDArray[np.int64]
@@ -146,8 +218,14 @@ class Outbox:
         self._database.run_query(statement, msgspec.json.encode(entry), entry.entry_id)
 
     def read_origins(self, entry: OutboxEntry) -> NDArray[np.int64]:
+        """Return the batch ID of each stored row, or its bitwise complement if quarantined."""
         statement = "SELECT data FROM origins WHERE entry_id = ?"
         return np.frombuffer(self._database.run_query(statement, entry.entry_id)[0][0], "<i8")
+
+    def read_batch_ids(self, entry: OutboxEntry) -> NDArray[np.int64]:
+        """Return the batch ID of each stored row. Releases up to 0.4.0 left 0 if quarantined."""
+        origins = self.read_origins(entry)
+        return np.where(origins < 0, ~origins, origins)
 
     def read_all_vectors(self, entry: OutboxEntry) -> Vectors | None:
         """Return None if they are deleted or corrupt."""
@@ -157,43 +235,52 @@ class Outbox:
         """Return the rows that may be sent, or None if no readable row may."""
         if (vectors := self.read_all_vectors(entry)) is None:
             return None
-        is_included = ~np.isin(self.read_origins(entry), [_QUARANTINED_ORIGIN, *excluded_batch_ids])
+        origins = self.read_origins(entry)
+        is_included = (origins > 0) & ~np.isin(origins, excluded_batch_ids)
         return vectors[is_included] if is_included.any() else None
 
     def quarantine_rows(self, entry: OutboxEntry, is_quarantined: NDArray[np.bool_]) -> None:
-        if not is_quarantined.any():
-            return
-        with self._database.open_transaction():
-            origins = np.where(is_quarantined, _QUARANTINED_ORIGIN, self.read_origins(entry))
-            statement = "UPDATE origins SET data = ? WHERE entry_id = ?"
-            self._database.run_query(statement, origins.astype("<i8").tobytes(), entry.entry_id)
-            entry.has_quarantined_rows = True
-            self.write_entry(entry)
+        origins = np.where(is_quarantined, ~self.read_batch_ids(entry), self.read_origins(entry))
+        statement = "UPDATE origins SET data = ? WHERE entry_id = ?"
+        self._database.run_query(statement, origins.astype("<i8").tobytes(), entry.entry_id)
 
     def read_fingerprints(self, entry: OutboxEntry) -> Fingerprints | None:
-        """Return one for each row that an expired entry had, unless none were stored."""
+        """Return one for each row of the entry, unless none are stored."""
         statement = "SELECT data FROM fingerprints WHERE entry_id = ?"
         rows = self._database.run_query(statement, entry.entry_id)
         return np.frombuffer(rows[0][0], "<u8") if rows else None
 
+    def _delete_from_tables(self, entry_id: int, *tables: str) -> None:
+        for table in tables:
+            self._database.run_query(f"DELETE FROM {table} WHERE entry_id = ?", entry_id)
+
     def delete_vectors(self, entry: OutboxEntry) -> None:
         with self._database.open_transaction():
             self._database.delete_vectors(entry.array_id)
-            for table in ("origins", "fingerprints"):
-                self._database.run_query(f"DELETE FROM {table} WHERE entry_id = ?", entry.entry_id)
+            self._delete_from_tables(entry.entry_id, "origins")
             entry.array_id = None
             self.write_entry(entry)
+
+    def delete_other_dimensions(self, dimension: int) -> set[int]:
+        """Delete the unsent entries whose rows do not have `dimension`. Return their batches."""
+        batch_ids: set[int] = set()
+        for entry in filter(OutboxEntry.is_unsent, self.list_entries()):
+            if entry.byte_count != 4 * dimension * len(self.read_origins(entry)):
+                batch_ids.update(entry.batch_ids)
+                self.delete_vectors(entry)
+                self._delete_from_tables(entry.entry_id, "outbox", "fingerprints", "upload_rows")
+        return batch_ids
 
     def _expire_entry(self, entry: OutboxEntry) -> None:
         """Keep 8 bytes of each row, by which `rebuild_entry` finds it among the stored patches."""
         with self._database.open_transaction():
-            vectors = self.read_vectors(entry, ())
-            self.delete_vectors(entry)
-            if vectors is not None:
+            has_fingerprints = self.read_fingerprints(entry) is not None  # since release 0.5.0
+            if not has_fingerprints and (vectors := self.read_vectors(entry, ())) is not None:
                 data = compute_fingerprints(vectors).tobytes()
                 self._database.insert_row(
                     "fingerprints", entry.entry_id, max(entry.batch_ids), data
                 )
+            self.delete_vectors(entry)
 
     def expire_vectors(self, listed_before: float, max_bytes: int) -> None:
         """Delete the vectors of listed entries that are old, or beyond the newest `max_bytes`."""
@@ -203,6 +290,13 @@ class Outbox:
                 retained_bytes += entry.byte_count
                 if entry.listed_at < listed_before or retained_bytes > max_bytes:
                     self._expire_entry(entry)
-        self._database.run_query(
-            "DELETE FROM fingerprints WHERE last_batch_id < (SELECT min(batch_id) FROM segments)"
-        )
+        self._delete_unused_origins()
+
+    def _delete_unused_origins(self) -> None:
+        """An entry without vectors and without stored patches can never be sent again."""
+        run_query = self._database.run_query
+        stored_ids = {key for (key,) in run_query("SELECT batch_id FROM segments")}
+        entry_ids = {key for (key,) in run_query("SELECT entry_id FROM fingerprints")}
+        for entry in (entry for entry in self.list_entries() if entry.entry_id in entry_ids):
+            if entry.array_id is None and stored_ids.isdisjoint(entry.batch_ids):
+                self._delete_from_tables(entry.entry_id, "upload_rows", "fingerprints")

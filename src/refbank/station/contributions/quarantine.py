@@ -12,7 +12,12 @@ from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord
 from refbank.search import ExactIndex
-from refbank.station.contributions.outbox import Outbox
+from refbank.station.contributions.outbox import (
+    Fingerprints,
+    Outbox,
+    OutboxEntry,
+    compute_fingerprints,
+)
 from refbank.station.contributions.reference_set import PatchState, ReferenceSet
 from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import Distances, Vectors
@@ -80,12 +85,33 @@ class Quarantine:
             novelties[row_indices[is_known]] = stored[is_known]
         return novelties
 
+    def quarantine_entry_rows(self, entry: OutboxEntry, is_selected: NDArray[np.bool_]) -> None:
+        if is_selected.any():
+            batch_ids = self._outbox.read_batch_ids(entry)[is_selected]
+            self._reference_set.mark_incomplete(batch_ids.tolist())
+            self._outbox.quarantine_rows(entry, is_selected)
+
+    def quarantine_rows(self, fingerprints: Fingerprints, batch_ids: set[int]) -> None:
+        """Keep the sent patches of `batch_ids` with `fingerprints` out of every resend."""
+        outbox, reference_set = self._outbox, self._reference_set
+        for entry in (e for e in outbox.list_entries() if not batch_ids.isdisjoint(e.batch_ids)):
+            if (vectors := outbox.read_all_vectors(entry)) is not None:
+                is_selected = np.isin(compute_fingerprints(vectors), fingerprints)
+                self.quarantine_entry_rows(entry, is_selected)
+        for segment, indices, patches in reference_set.read_sent_patches(batch_ids):
+            is_selected = np.isin(compute_fingerprints(patches), fingerprints)
+            reference_set.quarantine_patches(segment, indices[is_selected])
+        reference_set.mark_incomplete(batch_ids)
+
     def quarantine_neighbors(self, neighborhood: Neighborhood) -> None:
         """Another image of the same defect may be in any batch, or already in the outbox."""
         for entry in self._outbox.list_entries():
             if (vectors := self._outbox.read_all_vectors(entry)) is not None:
-                is_member = neighborhood.find_members(vectors, entry.is_unsent())
-                self._outbox.quarantine_rows(entry, is_member)
+                is_member = neighborhood.find_members(vectors, entry.has_new_rows())
+                self.quarantine_entry_rows(entry, is_member)
+                if is_member.any():
+                    entry.has_quarantined_rows = True
+                    self._outbox.write_entry(entry)
         reference_set = self._reference_set
         for segment in reference_set.read_segments(reference_set.list_array_ids()):
             states = segment.coverage["state"]
@@ -97,8 +123,5 @@ class Quarantine:
                 is_member = neighborhood.find_members(
                     patches, states[indices] == PatchState.WITHHELD
                 )
-                if is_member.any():
-                    reference_set.set_state(
-                        segment.array_id, indices[is_member], PatchState.QUARANTINED
-                    )
+                reference_set.quarantine_patches(segment, indices[is_member])
         trigger_failpoint("station-during-quarantine")

@@ -67,6 +67,20 @@ def invalidate_covers(
             properties.newest_version = None
 
 
+def uncover_reapproved_patches(
+    reference_set: ReferenceSet, array_ids: list[int], removed_ids: VectorIds
+) -> None:
+    """A patch is not covered by an equal row among the sorted `removed_ids`.
+
+    Those rows are about to leave the bank, and their earlier copies are already quarantined.
+    """
+    for segment in reference_set.read_segments(array_ids if len(removed_ids) else ()):
+        coverage = segment.coverage[indices := segment.find_withheld()]
+        is_equal = (coverage["distance"] == 0) & _find_members(coverage["vector_id"], removed_ids)
+        if is_equal.any():
+            reference_set.uncover_patches(segment, indices[is_equal])
+
+
 def _find_nearest_rows(
     bank: PartTypeClient, patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
@@ -116,7 +130,7 @@ def _score_group(
             for name, values in fields.items():
                 segment.coverage[name][row_indices], fields[name] = values[:count], values[count:]
             segment.scored_version = head.version
-            reference_set.write_coverage(segment)
+            reference_set.write_scores(segment, properties.filter_threshold)
 
 
 def score_uncovered(

@@ -15,7 +15,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.station.contributions.reference_set import PatchState, ReferenceSet, Segment
+from refbank.station.contributions.reference_set import (
+    PatchOrigins,
+    PatchState,
+    ReferenceSet,
+    Segment,
+)
 from refbank.vectors import Vectors
 
 REDUNDANT_PER_REQUIRED_PATCH = 2.5
@@ -68,8 +73,8 @@ def take_redundant_patches(
     threshold: float,
     uncovered_share: float,
     max_count: int,
-) -> Iterator[tuple[Vectors, int]]:
-    """Mark the `max_count` riskiest patches as sent, and yield them with their batch IDs.
+) -> Iterator[tuple[Vectors, PatchOrigins]]:
+    """Mark the `max_count` riskiest patches as sent, and yield them with their origins.
 
     The larger the `uncovered_share` of the new patches, the more rows the next version evicts, and
     the likelier it is that a patch loses both of its rows. The accepted risk falls accordingly.
@@ -81,4 +86,4 @@ def take_redundant_patches(
         row_indices = np.array([item[2] for item in items])
         if (vectors := reference_set.read_patches(array_id, row_indices)) is not None:
             reference_set.set_state(array_id, row_indices, PatchState.SENT)
-            yield vectors, batch_id
+            yield vectors, reference_set.find_origins(batch_id, array_id, row_indices)

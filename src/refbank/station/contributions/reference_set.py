@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
@@ -28,6 +28,20 @@ _COVERAGE_DTYPE = np.dtype(
         ("state", "u1"),
     ]
 )
+_ORIGIN_DTYPE = np.dtype([("batch_id", "<i8"), ("patch_index", "<i8")])
+UNKNOWN_PATCH_INDEX = -1
+
+PatchOrigins = NDArray[np.void]
+
+
+def create_patch_origins(batch_ids: ArrayLike, patch_indices: NDArray[Any]) -> PatchOrigins:
+    origins = np.empty(len(patch_indices), _ORIGIN_DTYPE)
+    origins["batch_id"], origins["patch_index"] = batch_ids, patch_indices
+    return origins
+
+
+def decode_patch_origins(data: bytes) -> PatchOrigins:
+    return np.frombuffer(data, _ORIGIN_DTYPE)
 
 
 class PatchState(enum.IntEnum):
@@ -58,7 +72,24 @@ class ReferenceSet:
 
     def __init__(self, database: Database, disk_budget_bytes: int) -> None:
         self._database, self._disk_budget_bytes = database, disk_budget_bytes
-        self.last_batch_id_at_open = max(self.list_batch_ids(), default=0)
+        self.last_batch_id_at_open = self.read_last_batch_id()
+        if not database.read_properties().has_listed_incomplete_batches:
+            self._list_earlier_quarantines()
+
+    def _list_earlier_quarantines(self) -> None:
+        """Releases up to 0.4.0 quarantined patches without listing their batches."""
+        with self._database.update_properties() as properties:
+            self.mark_incomplete(
+                segment.batch_id
+                for segment in self.read_segments(self.list_array_ids())
+                if (segment.coverage["state"] == PatchState.QUARANTINED).any()
+            )
+            properties.has_listed_incomplete_batches = True
+
+    def read_last_batch_id(self) -> int:
+        """Return the newest ID that `add_batch` has issued, or 0."""
+        statement = "SELECT total(seq) FROM sqlite_sequence WHERE name = 'batches'"
+        return int(self._database.run_query(statement)[0][0])
 
     def add_batch(self, rows: NDArray[Any], part_id: str | None = None) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
@@ -93,20 +124,22 @@ class ReferenceSet:
         return batch_id
 
     def read_approval(self, batch_id: int) -> Approval:
-        """Only the ID is known of an evicted batch, and of one from release 0.3.0."""
+        """Only the ID is known of a batch from release 0.3.0, or one that 0.4.0 evicted."""
         statement = "SELECT approved_at, part_id FROM approvals WHERE batch_id = ?"
         approved_at, part_id = next(
             iter(self._database.run_query(statement, batch_id)), (None, None)
         )
         return Approval(batch_id=batch_id, approved_at=approved_at, part_id=part_id)
 
-    def find_first_patch_index(self, segment: Segment) -> int | None:
-        """Return the index in its batch of the segment's first patch."""
+    def find_origins(
+        self, batch_id: int, array_id: int, row_indices: NDArray[np.intp]
+    ) -> PatchOrigins:
+        """Return the origins of some rows of a segment, which may be evicted."""
         statement = "SELECT first_array_id FROM approvals WHERE batch_id = ?"
-        if not (rows := self._database.run_query(statement, segment.batch_id)):
-            return None
+        if not (rows := self._database.run_query(statement, batch_id)):
+            return create_patch_origins(batch_id, np.full(len(row_indices), UNKNOWN_PATCH_INDEX))
         segment_size = _SEGMENT_BYTES // (4 * (self._database.read_properties().dimension or 1))
-        return int(segment.array_id - rows[0][0]) * segment_size
+        return create_patch_origins(batch_id, (array_id - rows[0][0]) * segment_size + row_indices)
 
     def check_batch_id(self, batch_id: object) -> int:
         """Return an ID that `add_batch` has issued, also if the batch is evicted."""
@@ -114,39 +147,48 @@ class ReferenceSet:
             raise InvalidInputError(
                 f"batch_id={batch_id!r:.80}; expected an integer from add_approved_patches"
             )
-        statement = "SELECT total(seq) FROM sqlite_sequence WHERE name = 'batches'"
-        if not 1 <= batch_id <= self._database.run_query(statement)[0][0]:
+        if not 1 <= batch_id <= self.read_last_batch_id():
             raise NotFoundError(f"the station has approved no batch with batch_id={batch_id}")
         return int(batch_id)
 
     def evict_segments(self, byte_count: int) -> bool:
         """Free `byte_count` bytes of the budget if possible, and return whether it was.
 
-        Only summarized segments are evicted: oldest first, those without waiting patches before
-        the others.
+        Only summarized segments without waiting patches are evicted, oldest first. Their approval
+        records stay, since uploads and withdrawals name them.
         """
         database, limit_bytes = self._database, self._disk_budget_bytes - byte_count
         if database.count_used_bytes() <= limit_bytes:
             return True
         with database.update_properties() as properties:
-            for array_id, waiting_count, residual_radius in database.run_query(
-                "SELECT array_id, waiting_count, residual_radius FROM segments "
-                "WHERE residual_radius IS NOT NULL ORDER BY waiting_count > 0, array_id"
+            for array_id, residual_radius in database.run_query(
+                "SELECT array_id, residual_radius FROM segments "
+                "WHERE residual_radius IS NOT NULL AND waiting_count = 0 ORDER BY array_id"
             ):
                 if database.count_used_bytes() <= limit_bytes:
                     break
-                for table in ("segments", "coverages", "arrays"):
-                    database.run_query(f"DELETE FROM {table} WHERE array_id = ?", array_id)
-                properties.discarded_patch_count += waiting_count
+                self._delete_segment(array_id)
                 properties.discarded_radius = max(properties.discarded_radius, residual_radius)
             database.run_query(
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
             )
-            database.run_query(
-                "DELETE FROM approvals WHERE batch_id NOT IN (SELECT batch_id FROM batches)"
-            )
             return database.count_used_bytes() <= limit_bytes
+
+    def _delete_segment(self, array_id: int) -> None:
+        for table in ("segments", "coverages", "arrays"):
+            self._database.run_query(f"DELETE FROM {table} WHERE array_id = ?", array_id)
+
+    def delete_other_dimensions(self, dimension: int) -> set[int]:
+        """Delete the segments whose patches do not have `dimension`, and return their batches."""
+        segments = self._database.run_query(
+            "SELECT array_id, batch_id FROM segments JOIN arrays USING (array_id) "
+            "WHERE length(data) != 4 * ? * row_count",
+            dimension,
+        )
+        for array_id, _ in segments:
+            self._delete_segment(array_id)
+        return {batch_id for _, batch_id in segments}
 
     def list_array_ids(self, batch_ids: Collection[int] | None = None) -> list[int]:
         """Return the segments of `batch_ids`, or of all batches."""
@@ -209,8 +251,43 @@ class ReferenceSet:
             segment.coverage["state"][row_indices] = state
             self.write_coverage(segment)
 
+    def quarantine_patches(self, segment: Segment, row_indices: NDArray[np.intp]) -> None:
+        if len(row_indices):
+            with self._database.open_transaction():
+                self.set_state(segment.array_id, row_indices, PatchState.QUARANTINED)
+                self.mark_incomplete([segment.batch_id])
+
+    def mark_incomplete(self, batch_ids: Iterable[int]) -> None:
+        """Record that some patches of each batch will never be sent. ID 0 is an unknown batch."""
+        for batch_id in set(batch_ids) - {0}:
+            statement = "INSERT OR IGNORE INTO incomplete_batches VALUES (?)"
+            self._database.run_query(statement, batch_id)
+
+    def list_incomplete_batch_ids(self) -> list[int]:
+        statement = (
+            "SELECT batch_id FROM incomplete_batches "
+            "EXCEPT SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
+        )
+        return [batch_id for (batch_id,) in self._database.run_query(statement)]
+
+    def write_scores(self, segment: Segment, threshold: float) -> None:
+        """Store its coverage. Patches beyond `threshold` wait, which prevents its eviction."""
+        with self._database.open_transaction():
+            self.write_coverage(segment)
+            self._database.run_query(
+                "UPDATE segments SET waiting_count = ? "
+                "WHERE array_id = ? AND residual_radius IS NOT NULL",
+                len(segment.find_withheld(threshold)),
+                segment.array_id,
+            )
+
+    def uncover_patches(self, segment: Segment, row_indices: NDArray[np.intp]) -> None:
+        segment.coverage["distance"][row_indices] = np.inf
+        segment.coverage["vector_id"][row_indices] = -1
+        self.write_scores(segment, self._database.read_properties().filter_threshold)
+
     def record_summary(self, array_id: int, waiting_count: int, residual_radius: float) -> None:
-        """Record what a summary left of a segment. From now on the segment may be evicted."""
+        """Record what a summary left of a segment. Without waiting patches, it may be evicted."""
         self._database.run_query(
             "UPDATE segments SET waiting_count = ?, residual_radius = ? WHERE array_id = ?",
             waiting_count,
@@ -269,8 +346,11 @@ class ReferenceSet:
                 int(batch_id),
             )
 
-    def quarantine_batches(self, batch_ids: Iterable[int]) -> None:
-        """Exclude the batches from every later contribution, also if they are evicted."""
+    def quarantine_batches(self, batch_ids: Collection[int]) -> None:
+        """Exclude the batches from every new contribution, also if they are evicted.
+
+        Sent patches keep their state, so that an acknowledged contribution can be rebuilt.
+        """
         database = self._database
         with database.open_transaction():
             for batch_id in batch_ids:
@@ -279,9 +359,6 @@ class ReferenceSet:
                     "ON CONFLICT (batch_id) DO UPDATE SET is_quarantined = TRUE",
                     batch_id,
                 )
-            for array_id, row_count in database.run_query(
-                "SELECT array_id, row_count FROM segments JOIN batches USING (batch_id) "
-                "WHERE is_quarantined"
-            ):
-                self.set_state(array_id, np.arange(row_count), PatchState.QUARANTINED)
-                self.record_summary(array_id, 0, 0.0)
+            for segment in self.read_segments(self.list_array_ids(batch_ids)):
+                self.set_state(segment.array_id, segment.find_withheld(), PatchState.QUARANTINED)
+                self.record_summary(segment.array_id, 0, 0.0)

@@ -1,32 +1,62 @@
-"""Relates the rows of an outbox entry to the stored patches."""
+"""Relates the rows of an outbox entry to their approvals and to the stored patches."""
 
 from __future__ import annotations
 
 import time
 
 import numpy as np
-from numpy.typing import NDArray
 
 from refbank.protocol.origins import ApprovalRows, Origins
 from refbank.replication.threads import iterate_between_live_searches
-from refbank.station.contributions.outbox import Outbox, OutboxEntry, compute_fingerprints
-from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.vectors import Vectors, compute_vectors_digest
+from refbank.station.contributions.outbox import (
+    Fingerprints,
+    Outbox,
+    OutboxEntry,
+    compute_fingerprints,
+    find_fingerprints,
+)
+from refbank.station.contributions.reference_set import (
+    UNKNOWN_PATCH_INDEX,
+    PatchOrigins,
+    ReferenceSet,
+    create_patch_origins,
+)
 
 
-def create_origins(
-    reference_set: ReferenceSet, vectors: Vectors, batch_ids: NDArray[np.int64]
-) -> Origins:
-    """`batch_ids` has one for each row. An evicted patch has no index."""
-    patch_indices: dict[tuple[int, int], int] = {}  # by batch ID and fingerprint
-    for segment, indices, patches in reference_set.read_sent_patches(set(batch_ids.tolist())):
-        if (start := reference_set.find_first_patch_index(segment)) is not None:
-            keys = ((segment.batch_id, key) for key in compute_fingerprints(patches).tolist())
-            patch_indices.update(zip(keys, (start + indices).tolist(), strict=True))
+def read_row_origins(
+    reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEntry
+) -> tuple[Fingerprints, PatchOrigins]:
+    """Return one item for each known row of `entry`, in order. An unknown batch ID is 0.
+
+    Releases up to 0.4.0 stored no origins with an entry, so they are found in the stored patches.
+    """
+    fingerprints = outbox.read_fingerprints(entry)
+    if fingerprints is not None and (origins := outbox.read_patch_origins(entry)) is not None:
+        return fingerprints, origins
+    if (vectors := outbox.read_all_vectors(entry)) is not None:
+        fingerprints, batch_ids = compute_fingerprints(vectors), outbox.read_batch_ids(entry)
+    else:
+        fingerprints = np.empty(0, np.uint64) if fingerprints is None else fingerprints
+        batch_ids = np.zeros(len(fingerprints), np.int64)
+    origins = create_patch_origins(batch_ids, np.full(len(batch_ids), UNKNOWN_PATCH_INDEX))
+    if len(origins) == 0:
+        return fingerprints, origins
+    for segment, patches in reference_set.read_all_patches(entry.batch_ids):
+        indices = find_fingerprints(fingerprints, compute_fingerprints(patches))
+        is_found = (indices >= 0) & np.isin(origins["batch_id"], [0, segment.batch_id])
+        origins[is_found] = reference_set.find_origins(
+            segment.batch_id, segment.array_id, indices[is_found]
+        )
+    outbox.write_row_origins(entry, fingerprints, origins)
+    return fingerprints, origins
+
+
+def create_origins(reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEntry) -> Origins:
+    """Describe all rows of `entry` for its upload."""
     rows: dict[int, dict[int, int | None]] = {}
-    row_keys = zip(batch_ids.tolist(), compute_fingerprints(vectors).tolist(), strict=True)
-    for row_index, key in enumerate(iterate_between_live_searches(row_keys)):
-        rows.setdefault(key[0], {})[row_index] = patch_indices.get(key)
+    origins = read_row_origins(reference_set, outbox, entry)[1].tolist()
+    for row_index, (batch_id, index) in enumerate(iterate_between_live_searches(origins)):
+        rows.setdefault(batch_id, {})[row_index] = None if index == UNKNOWN_PATCH_INDEX else index
     approvals = tuple(
         ApprovalRows(
             approval=reference_set.read_approval(batch_id),
@@ -36,19 +66,3 @@ def create_origins(
         for batch_id, indices_by_row in sorted(rows.items())
     )
     return Origins(approvals=approvals, sent_at=time.time())
-
-
-def find_row_batch_ids(
-    reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEntry, dimension: int
-) -> NDArray[np.int64]:
-    """Return the batch ID of each row as it was uploaded. It is below 1 where it is unknown."""
-    vectors = outbox.read_all_vectors(entry)
-    if vectors is not None and compute_vectors_digest(vectors) == entry.digest:
-        return outbox.read_origins(entry)
-    batch_ids = np.zeros(entry.byte_count // (4 * dimension), np.int64)
-    fingerprints = outbox.read_fingerprints(entry)
-    if fingerprints is not None and len(fingerprints) == len(batch_ids):
-        for segment, patches in reference_set.read_all_patches(entry.batch_ids):
-            is_found = np.isin(fingerprints, compute_fingerprints(patches))
-            batch_ids[is_found & (batch_ids == 0)] = segment.batch_id
-    return batch_ids

@@ -12,7 +12,13 @@ from numpy.typing import NDArray
 from refbank.coreset import extend_greedy
 from refbank.search import ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import map_in_threads, redirect_threads
-from refbank.station.contributions.reference_set import PatchState, ReferenceSet, Segment
+from refbank.station.contributions.reference_set import (
+    PatchOrigins,
+    PatchState,
+    ReferenceSet,
+    Segment,
+    create_patch_origins,
+)
 from refbank.system.cores import lower_thread_priority
 from refbank.system.memory import read_available_memory_bytes
 from refbank.thread_pool import ThreadPool
@@ -52,6 +58,7 @@ class _SegmentRange:
     """The candidates start:stop belong to the segment `array_id`."""
 
     array_id: int
+    batch_id: int
     start: int
     stop: int
     covered_radius: float  # of its other withheld patches
@@ -71,7 +78,6 @@ class Candidates:
         self._reference_set, self._threshold, self._dimension = reference_set, threshold, dimension
         self._thread_count = thread_count
         self._ranges: list[_SegmentRange] = []
-        batch_ids = []
         row_indices, distances = [np.empty(0, np.intp)], [np.empty(0, np.float32)]
         for segment in reference_set.read_segments(array_ids):
             uncovered = segment.find_withheld(threshold)
@@ -79,12 +85,12 @@ class Candidates:
             radius = float(withheld[withheld <= threshold].max(initial=0.0))
             start = self._ranges[-1].stop if self._ranges else 0
             self._ranges.append(
-                _SegmentRange(segment.array_id, start, start + len(uncovered), radius)
+                _SegmentRange(
+                    segment.array_id, segment.batch_id, start, start + len(uncovered), radius
+                )
             )
-            batch_ids.append(segment.batch_id)
             row_indices.append(uncovered)
             distances.append(segment.coverage["distance"][uncovered])
-        self._batch_ids = np.array(batch_ids, np.int64)
         self._starts = np.array([item.start for item in self._ranges], np.intp)
         self._row_indices = np.concatenate(row_indices)
         # To the nearest known bank row or kept point: an upper bound on the exact distance.
@@ -154,10 +160,10 @@ class Candidates:
         self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
         return vectors[result.selected_indices]
 
-    def select_farthest(self, max_count: int) -> tuple[Vectors, NDArray[np.int64]]:
+    def select_farthest(self, max_count: int) -> tuple[Vectors, PatchOrigins]:
         """Select until all candidates are covered or `max_count` are selected.
 
-        Return their vectors and batch IDs. The order is exactly farthest-first if the uncovered
+        Return their vectors and origins. The order is exactly farthest-first if the uncovered
         candidates fit in the pool. Otherwise each pass selects from a pool, then updates all.
         """
         pool_size = choose_pool_size(self._dimension, read_available_memory_bytes())
@@ -171,7 +177,13 @@ class Candidates:
             if not is_complete and len(selections[-1]):
                 self.cover_with(selections[-1])
         segment_indices = np.searchsorted(self._starts, self._selected, "right") - 1
-        return np.concatenate(selections), self._batch_ids[segment_indices]
+        origins = create_patch_origins(0, self._selected)
+        for index in np.unique(segment_indices):
+            item, is_member = self._ranges[index], segment_indices == index
+            origins[is_member] = self._reference_set.find_origins(
+                item.batch_id, item.array_id, self._row_indices[self._selected[is_member]]
+            )
+        return np.concatenate(selections), origins
 
     def read_segments(self, covered: Indices) -> Iterator[Segment]:
         """Yield the segments as if the kept points nearest to `covered` were already bank rows."""
@@ -199,5 +211,7 @@ class Candidates:
             radius = float(distances.max(initial=item.covered_radius)) * (1 + _FLOAT32_ERROR)
             waiting_count = int(np.count_nonzero(distances > self._threshold))
             self._reference_set.record_summary(item.array_id, waiting_count, radius)
+            if (distances < 0).any():  # They were uncovered, but unreadable.
+                self._reference_set.mark_incomplete([item.batch_id])
             residual_radius = max(residual_radius, radius)
         return residual_radius

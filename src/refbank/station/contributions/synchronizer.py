@@ -9,24 +9,37 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from refbank.errors import ConflictError, OverloadedError, RefbankError, UnavailableError
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    NotRecordedError,
+    OverloadedError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.delivery import Delivery
+from refbank.station.contributions.dimensions import adopt_dimension, get_confirmed_dimension
 from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
-from refbank.station.contributions.recheck import invalidate_covers, score_uncovered
+from refbank.station.contributions.recheck import (
+    invalidate_covers,
+    score_uncovered,
+    uncover_reapproved_patches,
+)
 from refbank.station.contributions.redundant_patches import (
     REDUNDANT_PER_REQUIRED_PATCH,
     take_redundant_patches,
 )
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
-from refbank.station.contributions.withdrawals import BatchWithdrawals
 from refbank.station.database import Database, Properties
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
@@ -63,6 +76,7 @@ class Synchronizer:
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
         self._heads = heads
         self._ledger = LedgerReader()
+        self._new_receipts: list[Receipt] = []  # that no sync has returned yet
         self.last_error: RefbankError | None = None
 
     @contextmanager
@@ -76,12 +90,21 @@ class Synchronizer:
             self.last_error = error
             raise
 
+    def _create_delivery(self, bank: PartTypeClient, now: float) -> Delivery:
+        log = self._heads.retractions
+        return Delivery(self._database, self._reference_set, bank, log, now, self._new_receipts)
+
+    def _fetch_part_type(self, bank: PartTypeClient) -> PartType:
+        part_type = bank.part_type_binding.fetch_part_type(bank.timeout_seconds)
+        adopt_dimension(self._database, self._reference_set, part_type.dimension)
+        return part_type
+
     def sync_contributions(
         self, bank: PartTypeClient, get_local_manifest: Callable[[], Manifest | None]
     ) -> list[Receipt]:
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
-        delivery = Delivery(database, reference_set, bank, self._heads.retractions, started_at)
+        delivery = self._create_delivery(bank, started_at)
         array_ids = reference_set.list_array_ids()
         with database.update_properties() as properties:
             self._refill_budget(properties, started_at)
@@ -90,7 +113,7 @@ class Synchronizer:
         with self._record_errors():
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
-            check_not_retired(bank.part_type_binding.fetch_part_type(bank.timeout_seconds))
+            check_not_retired(self._fetch_part_type(bank))
             cluster, head = self._binding.identity, bank.read_head()
             delivery.reconcile_ledger(self._ledger, head)
             delivery.send_entries()
@@ -99,36 +122,64 @@ class Synchronizer:
             )
             invalidate_covers(database, reference_set, bank, head, cluster)
             if head is not None and head.row_count > 0 and has_budget:
-                score_uncovered(database, reference_set, bank, head, self._exclude_held(array_ids))
+                due_ids = self._exclude_held(array_ids)
+                with suppress(NotFoundError):  # A retraction has emptied the bank since `head`.
+                    score_uncovered(database, reference_set, bank, head, due_ids)
+                removed_ids = delivery.ledger.list_pending_removals(head.version)
+                uncover_reapproved_patches(reference_set, array_ids, removed_ids)
         # An overloaded cluster would only get more work from an unfiltered summary.
         if has_budget and not isinstance(self.last_error, OverloadedError):
             if self.last_error is not None and (manifest := get_local_manifest()):
                 self._filter_offline(bank, manifest, self._exclude_held(array_ids))
-            self._summarize_patches(
-                self._exclude_held(array_ids), available_count, delivery.min_sequence
-            )
+            self._summarize_patches(array_ids, available_count, delivery)
         if self.last_error is None:
             with self._record_errors():
                 delivery.send_entries()
         self.last_error = self.last_error or delivery.withdrawals.error
-        return delivery.receipts
+        receipts, self._new_receipts = self._new_receipts, []
+        return receipts
 
     def withdraw_batch(self, bank: PartTypeClient, batch_id: int, reason: str) -> list[str]:
-        withdrawals = BatchWithdrawals(self._database, self._reference_set, bank)
-        withdrawals.record_batch(batch_id, reason)
-        contribution_ids = []
         try:
-            if withdrawals.list_entries(batch_id):
-                self._binding.check_cluster(bank.timeout_seconds)
-                contribution_ids = withdrawals.withdraw_batch(batch_id)
+            batch_id = self._reference_set.check_batch_id(batch_id)
+            # This disk may be an old one, whose later state uploaded the batch.
+            is_old = batch_id <= self._reference_set.last_batch_id_at_open
+            delivery = self._create_delivery(bank, self._clock())
+            may_be_uploaded = is_old or bool(delivery.withdrawals.list_entries(batch_id))
+            delivery.withdrawals.check_row_count(batch_id)
+            delivery.withdrawals.record_batch(batch_id, reason, needs_cancellation=is_old)
+        except UnavailableError as error:
+            raise NotRecordedError(
+                f"the withdrawal of batch_id={batch_id} is not recorded, and no sync completes it; "
+                f"repeat the call: {error}"
+            ) from error
+        try:
+            contribution_ids = (
+                self._withdraw_rows(bank, delivery, batch_id) if may_be_uploaded else []
+            )
         except (UnavailableError, ConflictError) as error:  # The latter during an upgrade.
             raise UnavailableError(
                 f"batch_id={batch_id} is withdrawn at the station, but its rows may stay in the "
                 f"bank until the next sync: {error}"
             ) from error
-        with suppress(UnavailableError):  # The next sync does it before any upload.
-            withdrawals.mark_near_copies()
+        except InvalidInputError as error:  # That type would claim that nothing was stored.
+            raise ConflictError(
+                f"batch_id={batch_id} is withdrawn at the station, but not from the bank: {error}"
+            ) from error
+        if get_confirmed_dimension(self._database.read_properties()) is not None:
+            with suppress(UnavailableError):  # The next sync does it before any upload.
+                delivery.copy_search.mark_copies()
         return contribution_ids
+
+    def _withdraw_rows(self, bank: PartTypeClient, delivery: Delivery, batch_id: int) -> list[str]:
+        self._binding.check_cluster(bank.timeout_seconds)
+        try:
+            self._fetch_part_type(bank)
+        except NotFoundError:  # It is deleted with all its rows, or does not exist yet.
+            return []
+        delivery.read_ledger(self._ledger, bank.read_head(), starts_sync=False)
+        delivery.settle_withdrawn_uploads({batch_id})
+        return delivery.withdrawals.withdraw_batch(batch_id)
 
     def _filter_offline(
         self, bank: PartTypeClient, manifest: Manifest, array_ids: list[int]
@@ -139,7 +190,7 @@ class Synchronizer:
         floor_version = (bank.client.get_floor(bank.part_type) or (0, ""))[0]
         is_current = manifest.version >= max(properties.checked_version, floor_version)
         if is_own and is_current and properties.filter_threshold > 0 and manifest.row_count > 0:
-            with suppress(UnavailableError):
+            with suppress(UnavailableError, NotFoundError):
                 score_uncovered(self._database, self._reference_set, bank, manifest, array_ids)
 
     def _exclude_held(self, array_ids: list[int]) -> list[int]:
@@ -181,8 +232,13 @@ class Synchronizer:
         if group:
             yield np.concatenate(group)
 
+    def _is_outbox_full(self) -> bool:
+        """Waiting patches are never evicted, so more unsent summaries would exceed the budget."""
+        has_unsent = any(entry.is_unsent() for entry in self._outbox.list_entries())
+        return has_unsent and not self._reference_set.evict_segments(0)
+
     def _summarize_patches(
-        self, array_ids: list[int], available_count: int, min_sequence: int
+        self, array_ids: list[int], available_count: int, delivery: Delivery
     ) -> None:
         """Move up to `available_count` uncovered patches to the outbox, farthest first."""
         database, properties = self._database, self._database.read_properties()
@@ -190,7 +246,8 @@ class Synchronizer:
             return
         threshold, dimension = properties.filter_threshold, properties.dimension
         new_count = self._reference_set.count_unsummarized_patches()
-        while available_count > 0:
+        while available_count > 0 and not self._is_outbox_full():
+            array_ids = self._exclude_held(array_ids)
             candidates = Candidates(
                 self._reference_set, array_ids, threshold, dimension, self._limits.thread_count
             )
@@ -200,6 +257,8 @@ class Synchronizer:
             uncovered = candidates.find_uncovered()
             vectors, origins = candidates.select_farthest(max_count)
             with database.open_transaction():
+                if self._exclude_held(array_ids) != array_ids:
+                    continue  # A concurrent approval has made an earlier batch unconfirmed.
                 residual_radius = candidates.record_selection()
                 if len(vectors) == 0:
                     return
@@ -217,16 +276,15 @@ class Synchronizer:
                         )
                     )
                     vectors = np.concatenate([vectors, *(rows for rows, _ in redundant)])
-                    origins = np.concatenate(
-                        [origins, *(np.full(len(rows), batch_id) for rows, batch_id in redundant)]
-                    )
+                    origins = np.concatenate([origins, *(items for _, items in redundant)])
                 with database.update_properties() as properties:
                     properties.spent_vector_count += len(vectors)
-                self._reference_set.evict_segments(vectors.nbytes + origins.nbytes)
+                self._reference_set.evict_segments(vectors.nbytes + 2 * origins.nbytes)
                 self._outbox.add_entry(
                     vectors,
                     origins,
-                    min_sequence=min_sequence,
+                    removed_digests=delivery.list_removed_digests(),
+                    min_sequence=delivery.ledger.min_sequence,
                     residual_radius=max(residual_radius, properties.discarded_radius),
                     filter_threshold=threshold,
                 )

@@ -6,23 +6,32 @@ from another PC with the same ID.
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
+from refbank.errors import NotFoundError
 from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.reviews import MAX_BATCH_ID_COUNT, HeldContribution
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
+from refbank.station.contributions.ledger_reader import StationLedger
+from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.database import Database
+from refbank.station.part_type_client import PartTypeClient
 
 _REMEMBERED_SYNC_COUNT = 24
 _RECENT_SYNC_COUNT = 3
+_CLOCK_MARGIN_SECONDS = 86_400.0  # by which a station's clock may be ahead of a node's
 
 
 class ForeignContribution(msgspec.Struct, kw_only=True):
     digest: str
     last_batch_id: int  # if it came from a copy of this disk, from batches up to this one
     was_retracted_at_discovery: bool
-    is_retracted: bool = False  # its quarantine is complete
+    is_retracted: bool = False  # or rejected, and its quarantine is complete
+    batch_ids: list[int] = []  # of this disk, whose rows it is known to hold
+    has_unknown_origins: bool = True  # It may hold rows of other batches too.
+    has_read_approvals: bool = False
 
 
 def is_id_shared(discoveries: Sequence[bool]) -> bool:
@@ -35,8 +44,8 @@ def is_id_shared(discoveries: Sequence[bool]) -> bool:
 
 
 class ForeignContributions:
-    def __init__(self, database: Database, last_batch_id_at_open: int) -> None:
-        self._database, self._last_batch_id = database, last_batch_id_at_open
+    def __init__(self, database: Database, reference_set: ReferenceSet) -> None:
+        self._database, self._reference_set = database, reference_set
 
     def list_contributions(self) -> dict[str, ForeignContribution]:
         """Return them by digest."""
@@ -47,23 +56,72 @@ class ForeignContributions:
         statement = "REPLACE INTO foreign_contributions VALUES (?, ?)"
         self._database.run_query(statement, contribution.digest, msgspec.json.encode(contribution))
 
-    def add_records(self, records: Iterable[ContributionRecord], *, starts_sync: bool) -> None:
-        """Store those of the foreign `records` that are new."""
-        known = self.list_contributions()
-        new_records = [record for record in records if record.receipt.digest not in known]
-        if not (new_records or starts_sync):
+    def identify_batches(
+        self, contribution: ForeignContribution, bank: PartTypeClient, record: ContributionRecord
+    ) -> bool:
+        """Compare its approvals with this disk's, once. Return False if no node lists them."""
+        if contribution.has_read_approvals or contribution.last_batch_id == 0:
+            return True
+        try:
+            approvals = bank.client.list_approvals(
+                record.receipt, timeout_seconds=bank.timeout_seconds
+            )
+        except NotFoundError:  # from a node of a release up to 0.4.0
+            return False
+        read_approval = self._reference_set.read_approval
+        contribution.batch_ids = [
+            item.batch_id for item in approvals if read_approval(item.batch_id).is_same_batch(item)
+        ]
+        times = [item.approved_at for item in approvals]
+        contribution.has_unknown_origins = not times or None in times
+        contribution.has_read_approvals = True
+        self.write_contribution(contribution)
+        return True
+
+    def find_reviewed_batches(self, review: HeldContribution, last_batch_id: int) -> list[int]:
+        """Return the batches up to `last_batch_id` that may be behind a held or rejected upload."""
+        batch_ids = set(review.batch_ids)
+        if len(batch_ids) == MAX_BATCH_ID_COUNT:  # The review omits the older ones.
+            batch_ids.update(range(1, min(batch_ids)))
+        start, end = review.approval_time_range or (0.0, review.held_at + _CLOCK_MARGIN_SECONDS)
+        return [
+            batch_id
+            for batch_id in sorted(batch_ids)
+            if batch_id <= last_batch_id
+            and start <= (self._reference_set.read_approval(batch_id).approved_at or 0.0) <= end
+        ]
+
+    def _create_contribution(self, ledger: StationLedger, digest: str) -> ForeignContribution:
+        record, upload = ledger.records.get(digest), ledger.reviews.get(digest)
+        limits = self._database.read_properties().last_batch_id_by_unknown_version
+        versions = [v for v in limits if record and record.version and v >= record.version]
+        last_batch_id = self._reference_set.last_batch_id_at_open
+        contribution = ForeignContribution(
+            digest=digest,
+            last_batch_id=limits[min(versions)] if versions else last_batch_id,
+            was_retracted_at_discovery=record is not None and record.retraction is not None,
+        )
+        if upload is not None and upload.review.approval_time_range is not None:
+            contribution.batch_ids = self.find_reviewed_batches(upload.review, last_batch_id)
+            contribution.has_unknown_origins = False
+        return contribution
+
+    def add_uploads(
+        self,
+        ledger: StationLedger,
+        retracted_digests: Collection[str],
+        own_digests: set[str],
+        starts_sync: bool,
+    ) -> None:
+        """Store the new foreign uploads. A restore may have lost some of `retracted_digests`."""
+        digests = {*ledger.records, *ledger.reviews, *retracted_digests} - own_digests
+        digests -= self.list_contributions().keys()
+        if not (digests or starts_sync):
             return
+        new_records = [ledger.records[digest] for digest in digests & ledger.records.keys()]
         with self._database.update_properties() as properties:
-            limits = properties.last_batch_id_by_unknown_version
-            for record in new_records:
-                versions = [v for v in limits if record.version and v >= record.version]
-                self.write_contribution(
-                    ForeignContribution(
-                        digest=record.receipt.digest,
-                        last_batch_id=limits[min(versions)] if versions else self._last_batch_id,
-                        was_retracted_at_discovery=record.retraction is not None,
-                    )
-                )
+            for digest in sorted(digests):
+                self.write_contribution(self._create_contribution(ledger, digest))
             # `refbank contribute` may import a file with the station's credential.
             has_uploads = any(r.residual_radius < UNKNOWN_RESIDUAL_RADIUS for r in new_records)
             if (discoveries := properties.foreign_discoveries) is None:

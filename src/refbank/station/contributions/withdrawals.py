@@ -1,33 +1,33 @@
 """Withdraws approval batches: at once from later uploads, and then from the cluster's ledger.
 
-The database lists the withdrawn batches, and each sync makes the ledger agree with that list. A
-crash, an outage or a restore therefore only delays a withdrawal.
+The database lists the withdrawn batches and rows, and each sync makes the ledger agree with those
+lists. A crash, an outage or a restore therefore only delays a withdrawal.
 """
 
 from __future__ import annotations
 
+import contextlib
 import logging
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
+import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from refbank.errors import (
-    ContributionRejectedError,
-    HeldForReviewError,
-    NotFoundError,
-    RefbankError,
-)
+from refbank.errors import InvalidInputError, NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import ContributionRecord, Withdrawal, compute_contribution_id
-from refbank.protocol.withdrawals import RowSelection
-from refbank.station.contributions.near_copies import NearCopies
-from refbank.station.contributions.outbox import Outbox, OutboxEntry
-from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.station.contributions.row_origins import find_row_batch_ids
+from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.withdrawals import MAX_WITHDRAWN_ROW_COUNT, RowSelection, WithdrawalResult
+from refbank.station.contributions.ledger_reader import StationLedger
+from refbank.station.contributions.outbox import Fingerprints, Outbox, OutboxEntry
+from refbank.station.contributions.quarantine import Quarantine
+from refbank.station.contributions.reference_set import PatchOrigins, ReferenceSet
+from refbank.station.contributions.row_origins import read_row_origins
+from refbank.station.contributions.untracked_contributions import ForeignContributions
 from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.retraction_log import RetractionLog, repeat_withdrawals
+from refbank.station.retraction_log import RetractionLog, repeat_withdrawal
+
+_Uploads = dict[str, OutboxEntry | None]  # by digest; None for a foreign one
 
 logger = logging.getLogger(__name__)
 
@@ -37,44 +37,100 @@ def list_withdrawn_batches(database: Database) -> dict[int, str]:
     return dict(database.run_query("SELECT batch_id, reason FROM withdrawals ORDER BY batch_id"))
 
 
+def list_row_withdrawals(database: Database) -> dict[str, set[Withdrawal]]:
+    """Return the withdrawals that name no batch of this disk, by their upload's digest."""
+    withdrawals: dict[str, set[Withdrawal]] = {}
+    for digest, encoded in database.run_query("SELECT digest, encoded FROM row_withdrawals"):
+        withdrawals.setdefault(digest, set()).add(msgspec.json.decode(encoded, type=Withdrawal))
+    return withdrawals
+
+
 class BatchWithdrawals:
     """The withdrawals of one sync, or of one call to `withdraw_batch`."""
 
     def __init__(
-        self, database: Database, reference_set: ReferenceSet, bank: PartTypeClient
+        self,
+        database: Database,
+        reference_set: ReferenceSet,
+        bank: PartTypeClient,
+        ledger: StationLedger,
+        log: RetractionLog,
     ) -> None:
         self._database, self._reference_set, self._bank = database, reference_set, bank
-        self._outbox, self._station_id = Outbox(database), database.read_properties().station_id
+        self._ledger, self._log, self._outbox = ledger, log, Outbox(database)
+        self._foreign = ForeignContributions(database, reference_set)
         self.error: RefbankError | None = None  # It delays withdrawals, but not uploads.
+        self._is_cluster_unavailable = False
 
-    def record_batch(self, batch_id: int, reason: str) -> None:
-        """Durably keep the batch out of all uploads."""
-        with self._database.open_transaction():
-            statement = "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE, 0, FALSE)"
-            self._database.run_query(statement, batch_id, reason)
-            self._reference_set.quarantine_batches([batch_id])
-        trigger_failpoint("station-after-withdrawal-write")
+    def require_upgrade(self, purpose: str) -> None:
+        self.error = UnavailableError(f"upgrade every node to 0.5.0 or later to {purpose}")
 
     def list_entries(self, batch_id: int) -> list[OutboxEntry]:
         return [entry for entry in self._outbox.list_entries() if batch_id in entry.batch_ids]
 
-    def _compute_id(self, entry: OutboxEntry) -> str:
-        return compute_contribution_id(self._bank.part_type, self._station_id, entry.digest)
-
-    def _find_row_batch_ids(self, entry: OutboxEntry) -> NDArray[np.int64]:
+    def _read_uploaded_rows(self, entry: OutboxEntry) -> tuple[Fingerprints, PatchOrigins]:
+        """Return one item for each uploaded row, or none if the row indices are unknown."""
+        fingerprints, origins = read_row_origins(self._reference_set, self._outbox, entry)
         dimension = self._database.read_properties().dimension or 1
-        return find_row_batch_ids(self._reference_set, self._outbox, entry, dimension)
+        count = len(origins) if 4 * dimension * len(origins) == entry.byte_count else 0
+        return fingerprints[:count], origins[:count]
 
-    def _send_withdrawal(self, batch_id: int, entries: Sequence[OutboxEntry]) -> list[str]:
-        """The cluster adds the rows that it knows to be the batch's. Return the affected IDs."""
+    def _list_row_indices(self, entry: OutboxEntry, batch_id: int) -> tuple[int, ...]:
+        batch_ids = self._read_uploaded_rows(entry)[1]["batch_id"]
+        return tuple(np.flatnonzero(batch_ids == batch_id).tolist())
+
+    def check_row_count(self, batch_id: int) -> None:
+        """Refuse a batch that one version cannot remove, before anything is recorded."""
+        entries = [e for e in self.list_entries(batch_id) if e.is_stored()]
+        row_count = sum(len(self._list_row_indices(entry, batch_id)) for entry in entries)
+        if row_count > MAX_WITHDRAWN_ROW_COUNT:
+            contribution_ids = [self._ledger.compute_id(entry.digest) for entry in entries]
+            raise InvalidInputError(
+                f"batch_id={batch_id} has {row_count} uploaded rows, and a withdrawal's limit is "
+                f"{MAX_WITHDRAWN_ROW_COUNT}; retract or reject {contribution_ids} instead"
+            )
+
+    def record_batch(self, batch_id: int, reason: str, *, needs_cancellation: bool = False) -> None:
+        """Durably keep the batch out of all uploads."""
+        with self._database.open_transaction():
+            self._database.run_query(
+                "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE, ?, ?)",
+                batch_id,
+                reason,
+                self._reference_set.read_last_batch_id(),
+                needs_cancellation,
+            )
+            self._reference_set.quarantine_batches([batch_id])
+        trigger_failpoint("station-after-withdrawal-write")
+
+    def _find_uploads(self, batch_ids: Collection[int]) -> dict[int, _Uploads]:
+        """Return the acknowledged or held uploads with rows of each batch."""
+        uploads: dict[int, _Uploads] = {batch_id: {} for batch_id in batch_ids}
+        if not uploads:
+            return uploads
+        ledger, first_batch_id = self._ledger, min(batch_ids)
+        for digest, foreign in self._foreign.list_contributions().items():
+            if first_batch_id <= foreign.last_batch_id and ledger.is_stored(digest):
+                record = ledger.records.get(digest)
+                if record and not self._foreign.identify_batches(foreign, self._bank, record):
+                    self.require_upgrade(f"find the batches of {ledger.compute_id(digest)}")
+                for batch_id in uploads.keys() & foreign.batch_ids:
+                    uploads[batch_id][digest] = None
+        for entry in self._outbox.list_entries():
+            is_held = entry.review_state == "held" and entry.digest not in ledger
+            if is_held or ledger.is_stored(entry.digest):
+                for batch_id in uploads.keys() & entry.batch_ids:
+                    uploads[batch_id][entry.digest] = entry
+        return uploads
+
+    def _send_withdrawal(self, batch_id: int, uploads: _Uploads) -> WithdrawalResult:
+        """The cluster adds the rows that it knows to be the batch's."""
         selections = [
             RowSelection(
-                contribution_id=self._compute_id(entry),
-                row_indices=tuple(
-                    np.flatnonzero(self._find_row_batch_ids(entry) == batch_id).tolist()
-                ),
+                contribution_id=self._ledger.compute_id(digest),
+                row_indices=self._list_row_indices(entry, batch_id) if entry else (),
             )
-            for entry in entries
+            for digest, entry in uploads.items()
         ]
         result = self._bank.client.withdraw_rows(
             self._bank.part_type,
@@ -83,97 +139,128 @@ class BatchWithdrawals:
             approval=self._reference_set.read_approval(batch_id),
             timeout_seconds=self._bank.timeout_seconds,
         )
-        for entry in entries:
-            if self._compute_id(entry) in (*result.contribution_ids, *result.held_ids):
-                self._store_withdrawn_ids(entry, {batch_id, *entry.withdrawn_batch_ids})
-        return result.contribution_ids
+        for digest, entry in uploads.items():
+            if self._ledger.compute_id(digest) in (*result.contribution_ids, *result.held_ids):
+                self._store_completion(entry, batch_id, True)
+        return result
 
-    def _store_withdrawn_ids(self, entry: OutboxEntry, batch_ids: Iterable[int]) -> None:
-        if (ordered_ids := sorted(batch_ids)) != entry.withdrawn_batch_ids:
-            entry.withdrawn_batch_ids = ordered_ids
+    def _store_completion(self, entry: OutboxEntry | None, batch_id: int, is_done: bool) -> None:
+        if entry is not None and is_done != (batch_id in entry.withdrawn_batch_ids):
+            entry.withdrawn_batch_ids = sorted({*entry.withdrawn_batch_ids} ^ {batch_id})
             self._outbox.write_entry(entry)
 
-    def _is_stored(self, entry: OutboxEntry) -> bool:
-        """Ask the cluster, since an acknowledgement may have been lost, or a restore the entry."""
-        bank = self._bank
-        try:
-            bank.client.get_contribution(
-                bank.part_type, self._compute_id(entry), timeout_seconds=bank.timeout_seconds
-            )
-        except HeldForReviewError:
-            pass
-        except (NotFoundError, ContributionRejectedError):
-            return False
-        return True
-
     def withdraw_batch(self, batch_id: int) -> list[str]:
-        """Withdraw a recorded batch from the cluster. Return the affected contributions."""
-        entries = list(filter(self._is_stored, self.list_entries(batch_id)))
-        return self._send_withdrawal(batch_id, entries)
-
-    def _find_batch_ids(self, withdrawal: Withdrawal, entry: OutboxEntry | None) -> set[int]:
-        """Return this disk's batches behind a withdrawal, which may be an administrator's."""
-        if (approval := withdrawal.approval) is not None:
-            own = self._reference_set.read_approval(approval.batch_id)
-            is_in_entry = entry is not None and approval.batch_id in entry.batch_ids
-            has_times = None not in (own.approved_at, approval.approved_at)
-            if own.matches(approval) and (is_in_entry or has_times):
-                return {approval.batch_id}
-        if entry is None:
-            return set()
-        batch_ids = self._find_row_batch_ids(entry)[list(withdrawal.row_indices)]
-        return set(batch_ids[batch_ids > 0].tolist())
-
-    def adopt_withdrawals(
-        self, records: Mapping[str, ContributionRecord], log: RetractionLog
-    ) -> None:
-        """Record the batches whose rows the ledger withdraws, or did before a restore."""
-        entries = {entry.digest: entry for entry in self._outbox.list_entries()}
-        withdrawn_ids = set(list_withdrawn_batches(self._database))
-        for digest in {*log.withdrawals, *(key for key, r in records.items() if r.withdrawals)}:
-            record, entry = records.get(digest), entries.get(digest)
-            current = record.withdrawals if record else ()
-            for withdrawal in {*log.withdrawals.get(digest, ()), *current}:
-                for batch_id in self._find_batch_ids(withdrawal, entry) - withdrawn_ids:
-                    logger.warning("batch_id=%d is withdrawn: %s", batch_id, withdrawal.reason)
-                    self.record_batch(batch_id, withdrawal.reason)
-
-    def complete_withdrawals(
-        self, records: Mapping[str, ContributionRecord], log: RetractionLog
-    ) -> None:
-        """Send what `records`, which are by digest, and the held uploads still lack."""
-        withdrawn_ids = set(list_withdrawn_batches(self._database))
-        due_entries: dict[int, list[OutboxEntry]] = {}  # by batch ID
-        for entry in self._outbox.list_entries() if withdrawn_ids else ():
-            if (record := records.get(entry.digest)) is not None and record.retraction is None:
-                approvals = (item.approval for item in record.withdrawals)
-                self._store_withdrawn_ids(entry, {item.batch_id for item in approvals if item})
-            elif entry.review_state != "held":
-                continue
-            for batch_id in withdrawn_ids.intersection(entry.batch_ids) - {
-                *entry.withdrawn_batch_ids
-            }:
-                due_entries.setdefault(batch_id, []).append(entry)
+        """Withdraw a recorded batch from its settled uploads. Return the affected contributions."""
+        uploads = self._find_uploads([batch_id])[batch_id]
+        result = self._send_withdrawal(batch_id, uploads)
         if self.error is not None:
-            return
+            raise self.error
+        found_ids = {*result.contribution_ids, *result.held_ids}
+        records = self._ledger.records.values()
+        found_ids |= {record.receipt.contribution_id for record in records if record.retraction}
+        own_ids = {self._ledger.compute_id(digest) for digest, entry in uploads.items() if entry}
+        if missing_ids := sorted(own_ids - found_ids):
+            raise NotFoundError(
+                f"batch_id={batch_id} is withdrawn at the station, but neither the station nor the "
+                f"cluster can identify its rows in {missing_ids}; retract those contributions"
+            )
+        return result.contribution_ids
+
+    def _find_named_batch(self, item: Withdrawal, entries: Iterable[OutboxEntry]) -> int | None:
+        """Return this disk's batch that `item` names. `entries` have its upload's digest."""
+        if (approval := item.approval) is None:
+            return None
+        own = self._reference_set.read_approval(approval.batch_id)
+        is_in_entry = any(approval.batch_id in entry.batch_ids for entry in entries)
+        is_own = own.matches(approval) if is_in_entry else own.is_same_batch(approval)
+        return approval.batch_id if is_own else None
+
+    def _lacks_origins(self, digest: str, item: Withdrawal) -> bool:
+        """Return whether the cluster could name only a row, and not its batch."""
+        record, bank = self._ledger.records.get(digest), self._bank
+        if item.approval is not None or record is None or record.first_vector_id is None:
+            return False
+        vector_id = record.first_vector_id + item.row_indices[0]
+        trace = bank.client.trace_vector(
+            bank.part_type, vector_id, timeout_seconds=bank.timeout_seconds
+        )
+        return trace.origin is None
+
+    def _find_rows(self, item: Withdrawal, entry: OutboxEntry) -> tuple[Fingerprints, set[int]]:
+        """Return the fingerprints and batch IDs of the withdrawn rows, as far as known."""
+        fingerprints, origins = self._read_uploaded_rows(entry)
+        indices = list(item.row_indices if len(origins) else ())
+        return fingerprints[indices], set(origins["batch_id"][indices].tolist()) - {0}
+
+    def _record_rows(self, digest: str, item: Withdrawal, entries: Iterable[OutboxEntry]) -> None:
+        """Durably keep the rows out of all uploads, and their batches if the upload named none."""
+        for entry in entries:
+            fingerprints, batch_ids = self._find_rows(item, entry)
+            Quarantine(self._reference_set, self._outbox).quarantine_rows(fingerprints, batch_ids)
+            for batch_id in batch_ids if self._lacks_origins(digest, item) else ():
+                self.record_batch(batch_id, item.reason)
+        self._database.run_query(
+            "INSERT OR IGNORE INTO row_withdrawals VALUES (?, ?, ?, FALSE, ?)",
+            item.withdrawal_id,
+            digest,
+            self._reference_set.read_last_batch_id(),
+            msgspec.json.encode(item),
+        )
+
+    def adopt_withdrawals(self) -> None:
+        """Record the batches and rows that the cluster withdraws, or did before a restore."""
+        withdrawals = _merge_withdrawals(self._log.withdrawals, self._ledger.list_withdrawals())
+        entries: dict[str, list[OutboxEntry]] = {digest: [] for digest in withdrawals}
+        for entry in self._outbox.list_entries() if withdrawals else ():
+            entries.get(entry.digest, []).append(entry)
+        batch_ids = set(list_withdrawn_batches(self._database))
+        statement = "SELECT withdrawal_id FROM row_withdrawals"
+        recorded_ids = {key for (key,) in self._database.run_query(statement)}
+        for digest, items in withdrawals.items():
+            for item in (item for item in items if item.withdrawal_id not in recorded_ids):
+                batch_id = self._find_named_batch(item, entries[digest])
+                if batch_id is not None and batch_id not in batch_ids:
+                    logger.warning("batch_id=%d is withdrawn: %s", batch_id, item.reason)
+                    self.record_batch(batch_id, item.reason)
+                # Equal summaries of different batches share one contribution.
+                others = [entry for entry in entries[digest] if batch_id not in entry.batch_ids]
+                if batch_id is None or others:
+                    self._record_rows(digest, item, others)
+
+    @contextlib.contextmanager
+    def _record_failure(self) -> Iterator[None]:
         try:
-            for batch_id, entries in due_entries.items():
-                self._send_withdrawal(batch_id, entries)
-            for digest in log.withdrawals.keys() & records.keys():
-                repeat_withdrawals(
-                    self._bank.client,
-                    records[digest],
-                    log.withdrawals[digest],
-                    self._bank.timeout_seconds,
-                )
+            yield
         except RefbankError as error:
             logger.error("a withdrawal is not recorded, and the next sync repeats it: %s", error)
-            self.error = error
+            self.error, self._is_cluster_unavailable = error, isinstance(error, UnavailableError)
 
-    def mark_near_copies(self) -> None:
-        """No upload may start before this has returned."""
-        statement = "SELECT batch_id FROM withdrawals WHERE NOT has_marked_copies"
-        for (batch_id,) in self._database.run_query(statement):
-            NearCopies(self._reference_set, self._outbox, self._bank).mark_copies(batch_id)
-            statement = "UPDATE withdrawals SET has_marked_copies = TRUE WHERE batch_id = ?"
-            self._database.run_query(statement, batch_id)
+    def complete_withdrawals(self) -> None:
+        """Send what the cluster still lacks. A refused withdrawal delays no other."""
+        stored = self._ledger.list_withdrawals()
+        for batch_id, uploads in self._find_uploads(list_withdrawn_batches(self._database)).items():
+            approval, due = self._reference_set.read_approval(batch_id), {}
+            for digest, entry in uploads.items():
+                record, items = self._ledger.records.get(digest), stored.get(digest, ())
+                is_done = any(item.approval and item.approval.matches(approval) for item in items)
+                self._store_completion(entry, batch_id, is_done)
+                if not is_done and not (record and record.retracted_version):
+                    due[digest] = entry
+            if due and not self._is_cluster_unavailable:
+                with self._record_failure():
+                    self._send_withdrawal(batch_id, due)
+        known = _merge_withdrawals(self._log.withdrawals, list_row_withdrawals(self._database))
+        bank, records = self._bank, self._ledger.records
+        for digest in known.keys() & records.keys():
+            for item in known[digest]:
+                if not self._is_cluster_unavailable:
+                    with self._record_failure():
+                        repeat_withdrawal(bank.client, records[digest], item, bank.timeout_seconds)
+
+
+def _merge_withdrawals(*sources: Mapping[str, Iterable[Withdrawal]]) -> dict[str, set[Withdrawal]]:
+    merged: dict[str, set[Withdrawal]] = {}
+    for source in sources:
+        for digest, items in source.items():
+            merged.setdefault(digest, set()).update(items)
+    return merged

@@ -10,6 +10,7 @@ import pytest
 from refbank.errors import HeldForReviewError
 from refbank.protocol.ledger import ContributionQuery, compute_contribution_id
 from refbank.protocol.signatures import SigningKey
+from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review import screening
@@ -54,6 +55,19 @@ def test_retracted_rows_are_no_reference(admin_client, empty_part_type, upload_r
     admin_client.wait_until_published(upload_rows("healthy", 500))
     with pytest.raises(HeldForReviewError):
         upload_rows("faulty", 500, 1000)
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_withdrawn_rows_are_no_reference(admin_client, empty_part_type, upload_rows, is_published):
+    upload_rows("healthy", 500)
+    receipt = upload_rows("faulty", 500, 255, skip_review=True)
+    admin_client.wait_until_published(receipt)
+    rows = RowSelection(contribution_id=receipt.contribution_id, row_indices=tuple(range(500)))
+    admin_client.withdraw_rows(empty_part_type, [rows], reason="not divided by 255")
+    if is_published:
+        admin_client.wait_until_retracted(empty_part_type, receipt.contribution_id)
+    with pytest.raises(HeldForReviewError):
+        upload_rows("faulty", 500, 255)
 
 
 def test_concurrent_small_uploads_share_one_limit(admin_client, upload_rows):

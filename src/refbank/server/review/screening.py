@@ -84,7 +84,7 @@ class Screen:
         self._snapshot_lock = asyncio.Lock()
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
-        history, part_type = self._store.history, self._coordinator.catalog.part_types[self._name]
+        history, part_type = self._store.history, self._archive.part_type
         head, removal_state, table = (
             history.get_head(),
             self._get_removal_state(),
@@ -100,12 +100,19 @@ class Screen:
         older, newest = table[:-_NEWEST_COUNT], np.concatenate([table[-_NEWEST_COUNT:], added])
         sample = sample_single_rows(older, _OLDER_ROW_COUNT)
         live_sample = _exclude_retracted(sample, tail)
+        withdrawn_ids = history.list_withdrawn_ids(history.retracted_version)
+        contribution_ids = [item.contribution_id for item in tail.withdrawals]
+        owners = history.find_draft_indices(contribution_ids, len(table), added)
+        for owner, item in zip(owners, tail.withdrawals, strict=True):
+            row = table[owner] if owner < len(table) else added[owner - len(table)]
+            withdrawn_ids += (row["first_vector_id"] + np.array(item.row_indices)).tolist()
         accepted = AcceptedRows(
             _exclude_retracted(newest, tail),
             reader.read_vectors,
             part_type.capacity,
             live_sample,
             _count_vectors(older) * len(live_sample) // max(len(sample), 1),
+            withdrawn_ids,
         )
         indices = {station_id: index for index, station_id in enumerate(known_ids + new_ids)}
         reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None

@@ -8,7 +8,7 @@ of these constants, and of the alternative rules.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -54,6 +54,7 @@ class AcceptedRows:
     # Single rows, drawn uniformly from the `older_row_count` rows of all other contributions.
     older_sample: ContributionTable = field(default_factory=lambda: np.empty(0, CONTRIBUTION_DTYPE))
     older_row_count: int = 0
+    withdrawn_ids: Sequence[int] = ()  # No sample has them.
 
     @property
     def cost_limit(self) -> float:
@@ -70,7 +71,8 @@ class AcceptedRows:
         positions = int(table["row_count"].sum()) - 1 - np.unique(np.concatenate(offsets))[::-1]
         owners = table[(indices := np.searchsorted(ends, positions, side="right"))]
         vector_ids = owners["first_vector_id"] + owners["row_count"] - (ends[indices] - positions)
-        return self.read_vectors(vector_ids), owners["station_index"]
+        is_live = ~np.isin(vector_ids, self.withdrawn_ids)
+        return self.read_vectors(vector_ids[is_live]), owners["station_index"][is_live]
 
     def fit_reference(self) -> Reference | None:
         # A station cannot get a vote with the rows that its limit admits.

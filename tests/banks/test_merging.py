@@ -148,6 +148,19 @@ def test_residual_radius_bounds_withheld_patches_also_after_a_retraction(publish
     assert distance <= manifest.residual_radius
 
 
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_residual_radius_bounds_withheld_patches_after_an_empty_bank(publisher, is_committed):
+    first = publisher.create_contribution(np.full((1, 8), 50.0), residual_radius=0.5)
+    publisher.publish_version([first])
+    empty = publisher.build_draft(retracted=[first])
+    assert empty.residual_radius == UNKNOWN_RESIDUAL_RADIUS
+    if is_committed:
+        publisher.commit_draft(empty)
+    second = publisher.create_contribution(np.zeros((1, 8)))
+    manifest = publisher.publish_version([second], base=empty)
+    assert manifest.residual_radius == pytest.approx(0.5 + 50 * np.sqrt(8))
+
+
 def test_a_later_report_under_the_same_station_id_does_not_lower_the_residual_radius(publisher):
     for reported, expected in [(2, 2), (9, 9), (0, 9), (1, 9)]:
         contribution = publisher.create_contribution(5, "a", reported)

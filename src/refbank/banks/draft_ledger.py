@@ -144,6 +144,18 @@ class DraftLedger:
         ]
         return np.unique(np.concatenate(parts))
 
+    def list_removed_ids(self, earlier: Manifest | None) -> VectorIds:
+        """Return at least the vectors that were retracted or withdrawn after version `earlier`.
+
+        That is the base, or else all banks after it were empty.
+        """
+        if earlier is self._base:
+            return self.new_retracted_ids
+        versions = np.append(self.committed["retracted_version"], self.added["retracted_version"])
+        is_later = (versions == 0) | (versions > (earlier.version if earlier else 0))
+        ids = self._list_vector_ids(np.flatnonzero(is_later))
+        return np.union1d(ids[ids < self.first_new_id], self.new_retracted_ids)
+
     def list_residual_radii(self) -> Distances:
         return np.concatenate([self.committed["residual_radius"], self.added["residual_radius"]])
 

@@ -51,6 +51,7 @@ from refbank.protocol.manifests import (
     encode_manifest,
 )
 from refbank.protocol.messages import PartType
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.search import ExactIndex
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import Distances, VectorIds
@@ -234,16 +235,22 @@ def build_draft(
     trigger_failpoint("draft-after-shards")
 
     # A withheld patch whose cover was retracted is at most this much farther from the bank.
-    retraction_gap = base.retraction_gap if base else 0.0
-    if len(ledger.new_retracted_ids) and len(row_ids):
+    nonempty = base  # An empty bank has no distances, so the next one with rows measures its gap.
+    while nonempty is not None and nonempty.row_count == 0:
+        previous = nonempty.previous_digest
+        nonempty = store.read_manifest(previous) if previous else None
+    retraction_gap = nonempty.retraction_gap if nonempty else 0.0
+    if len(row_ids) and len(removed_ids := ledger.list_removed_ids(nonempty)):
         new_indexes = _load_indexes(blobs, layout.shards, thread_count)
-        gaps, _ = score_vectors(
-            new_indexes, reader, ledger.new_retracted_ids, thread_count, top_count=1
-        )
+        gaps, _ = score_vectors(new_indexes, reader, removed_ids, thread_count, top_count=1)
         retraction_gap += float(np.nanmax(gaps))
     filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0
     residual = compute_residual_bound(
-        ledger.list_residual_radii(), ledger.is_retracted, base, filter_threshold, retraction_gap
+        ledger.list_residual_radii(),
+        ledger.is_retracted,
+        nonempty,
+        filter_threshold,
+        retraction_gap,
     )
 
     parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
@@ -276,7 +283,9 @@ def build_draft(
         certified_factor=result.certified_factor,
         level_radii=tuple(map(max, level_radii)),
         filter_threshold=filter_threshold,
-        residual_radius=residual.radius,
+        residual_radius=residual.radius
+        if len(row_ids) or not residual.radius
+        else UNKNOWN_RESIDUAL_RADIUS,
         raw_patch_factor=residual.compute_raw_patch_factor(
             result.coverage_radius, filter_threshold
         ),

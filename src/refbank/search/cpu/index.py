@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
 from refbank.search.cpu.format.layout import CODES_FORMAT_VERSION, FORMAT_VERSION
+from refbank.search.cpu.format.offset_checks import check_offsets
 from refbank.search.cpu.format.packed_arrays import pack_arrays, unpack_arrays
 from refbank.search.cpu.format.residency import change_residency, count_bytes
 from refbank.search.cpu.format.row_source import Residency, RowSource, read_rows
@@ -111,7 +112,8 @@ class ExactIndex:
         if "row_ids" not in arrays:
             return cls(dimension, [], source, residency)
         first, others = unpack_arrays(arrays)
-        subindexes, row_ids = [import_base(first, source)], np.asarray(arrays["row_ids"])[others]
+        subindexes = [check_offsets(import_base(first, source))]
+        row_ids = np.asarray(arrays["row_ids"])[others]
         if source is None:
             subindexes += build_subindexes(np.asarray(arrays["vectors"])[others], row_ids, 1)
         index = cls(dimension, subindexes, source, residency)
@@ -140,7 +142,7 @@ class ExactIndex:
         check_format_version(int(arrays["codes_format"][0]), CODES_FORMAT_VERSION, "the codes")
         dimension, is_quantized = arrays["codes_format"][1:].tolist()
         groups = split_numbered_arrays(arrays)
-        subindexes = [import_subindex(group, dimension, source) for group in groups]
+        subindexes = [check_offsets(import_subindex(g, dimension, source)) for g in groups]
         return cls(dimension, subindexes, source, "quantized" if is_quantized else "codes")
 
     def get_codes(self) -> dict[str, NDArray[Any]]:

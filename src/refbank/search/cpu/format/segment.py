@@ -231,16 +231,12 @@ def encode_segment(
     return replace(segment, supports=supports)
 
 
-def encode_ordered_rows(
-    partition: Partition,
-    plan: LeafPlan,
-    ordered_ids: VectorIds,
-    read_ordered_rows: Callable[[slice], Vectors],
-    thread_count: int,
-) -> Segment:
-    """Encode one block of rows at a time. The result lacks `vectors`, `radii` and `norm_range`."""
+def compute_chunk_sizes(
+    partition: Partition, plan: LeafPlan, row_count: int
+) -> tuple[NDArray[Any], dict[str, Indices]]:
+    """Return the chunks of `plan`, and for each of their start fields the size of every chunk."""
     cells, (leaf_rows, leaf_cells, first_leaves) = partition.cells, plan
-    leaf_sizes = np.diff(leaf_rows, append=len(ordered_ids))
+    leaf_sizes = np.diff(leaf_rows, append=row_count)
     row_counts = np.bincount(leaf_cells, leaf_sizes, len(cells)).astype(np.int64)
     leaf_counts = np.bincount(leaf_cells, minlength=len(cells))
     group_cells = leaf_cells[first_leaves]
@@ -258,6 +254,21 @@ def encode_ordered_rows(
     chunks["leaf_count"], chunks["group_count"] = leaf_counts, group_counts
     for name, counts in sizes.items():
         chunks[name] = np.cumsum(counts) - counts
+    return chunks, sizes
+
+
+def encode_ordered_rows(
+    partition: Partition,
+    plan: LeafPlan,
+    ordered_ids: VectorIds,
+    read_ordered_rows: Callable[[slice], Vectors],
+    thread_count: int,
+) -> Segment:
+    """Encode one block of rows at a time. The result lacks `vectors`, `radii` and `norm_range`."""
+    cells, (leaf_rows, leaf_cells, first_leaves) = partition.cells, plan
+    leaf_sizes = np.diff(leaf_rows, append=len(ordered_ids))
+    group_cells, has_residuals = leaf_cells[first_leaves], cells["has_residuals"] != 0
+    chunks, sizes = compute_chunk_sizes(partition, plan, len(ordered_ids))
     leaves = LEAF.allocate(len(leaf_rows))
     leaves["cell"], leaves["row_start"] = leaf_cells, leaf_rows
     residual_count = sizes["residual_start"].sum()

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from refbank.banks.segments import encode_segment, read_segment
 from refbank.coreset.state import Assignments, MemoryRun
 from refbank.storage.blobs import ALIGNMENT_BYTES, BlobStore, MissingBlobError
+from refbank.system.files import is_media_error
 from refbank.vectors import VectorIds
 
 BLOCK_ENTRY_COUNT = 128
@@ -61,6 +62,10 @@ class StoredRun:
                 content = self._read_blocks(file.fileno(), covering_ids)
         except FileNotFoundError:
             raise MissingBlobError(self.digest) from None
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            self._reject_blob()
         entries = np.frombuffer(content, np.int64).reshape(-1, 3)
         return MemoryRun(_decode_entries(entries)).read_assignments(covering_ids)
 

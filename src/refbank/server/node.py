@@ -171,6 +171,7 @@ class Node:
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.catalog, self.archives, config.node_id)
         self.reporter.add_problem_source(self._packer.list_problems)
+        self.reporter.add_problem_source(self.archives.list_problems)
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)
         services = MergeServices(
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count

@@ -4,12 +4,24 @@ from __future__ import annotations
 
 import io
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 
 from blake3 import blake3
 
+from refbank.system.files import is_media_error
+
 _READ_BYTES = 2**20
+
+
+@contextmanager
+def suppress_media_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not is_media_error(error):
+            raise
 
 
 @dataclass
@@ -20,6 +32,7 @@ class BlobFile:
     offset: int
     size: int
     pack_name: str | None  # None for a loose blob
+    translate_errors: Callable[[], AbstractContextManager[None]] = nullcontext  # around each read
 
     @classmethod
     def open_file(cls, path: str, pack_name: str | None = None) -> BlobFile:
@@ -34,13 +47,18 @@ class BlobFile:
         if start >= self.size:
             return b""
         self.file.seek(self.offset + start)
-        return self.file.read(min(length, self.size - start))
+        content, length = b"", min(length, self.size - start)
+        with self.translate_errors():  # A read stops before a bad sector; the next one fails.
+            while len(content) < length and (chunk := self.file.read(length - len(content))):
+                content += chunk
+        return content
 
     def read_into(self, buffer: memoryview) -> None:
         """Fill `buffer` from the start of the blob. One system call reads at most 2 GiB."""
         self.file.seek(self.offset)
-        while buffer and (count := self.file.readinto(buffer)):
-            buffer = buffer[count:]
+        with self.translate_errors():
+            while buffer and (count := self.file.readinto(buffer)):
+                buffer = buffer[count:]
 
     def read_chunks(self) -> Iterator[bytes]:
         for start in range(0, self.size, _READ_BYTES):

@@ -1,15 +1,20 @@
 """Content-addressed, immutable files. Several threads and processes can share a store.
 
 A blob is a *loose* file, or part of a pack. Reads find both, and prefer the loose copy.
+
+A loose file whose read fails with a media error gets a marker, and counts as absent for as long as
+it stays unreadable. The error may end, so only a verified copy replaces the file.
 """
 
 from __future__ import annotations
 
+import functools
 import itertools
+import logging
 import os
 import re
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,14 +23,23 @@ from blake3 import blake3
 
 from refbank.errors import UnavailableError
 from refbank.protocol.limits import validate_digest
-from refbank.storage.blob_files import BlobFile
+from refbank.storage.blob_files import BlobFile, suppress_media_errors
 from refbank.storage.packs import Digests, Packs, encode_digests
-from refbank.system.files import AtomicFile, create_directory, delete_unused_file, sync_directory
+from refbank.system.files import (
+    AtomicFile,
+    create_directory,
+    delete_unused_file,
+    is_media_error,
+    sync_directory,
+)
 
 T = TypeVar("T")
 
 ALIGNMENT_BYTES = 64
 _LISTING_BATCH_SIZE = 4096
+_UNREADABLE_SUFFIX = ".unreadable"
+
+logger = logging.getLogger(__name__)
 
 
 class MissingBlobError(UnavailableError):
@@ -40,7 +54,7 @@ class MissingBlobError(UnavailableError):
 
 
 class CorruptBlobError(MissingBlobError):
-    """The blob's content did not match its digest, and it has been removed."""
+    """The blob is unreadable or does not match its digest, and now counts as absent."""
 
 
 async def run_with_blobs(
@@ -100,18 +114,50 @@ class BlobStore:
 
     def open_blob(self, digest: str) -> BlobFile:
         """Raises MissingBlobError. A pack is installed before its loose copies are deleted."""
-        try:
-            return BlobFile.open_file(self._prefix + validate_digest(digest))
-        except FileNotFoundError:
-            if (file := self.packs.open_blob(digest)) is None:
-                raise MissingBlobError(digest) from None
-            return file
+        path, file = self._prefix + validate_digest(digest), None
+        with suppress(FileNotFoundError), self._translate_media_errors(digest, None):
+            file = None if self._is_unreadable(digest) else BlobFile.open_file(path)
+        if (file := file or self.packs.open_blob(digest)) is None:
+            raise MissingBlobError(digest)
+        file.translate_errors = functools.partial(
+            self._translate_media_errors, digest, file.pack_name
+        )
+        return file
 
     def measure_loose_blob(self, digest: str) -> int | None:
+        with suppress(FileNotFoundError), suppress_media_errors():
+            size = os.stat(self._prefix + validate_digest(digest)).st_size
+            return None if self._is_unreadable(digest) else size
+        return None
+
+    def _is_unreadable(self, digest: str) -> bool:
+        """Read a marked loose copy again. Delete the marker if the copy is intact by now."""
+        marker = self._prefix + digest + _UNREADABLE_SUFFIX
+        if not os.access(marker, os.F_OK):
+            return False
+        with suppress_media_errors(), closing(BlobFile.open_file(self._prefix + digest)) as file:
+            if file.compute_digest() == digest:
+                with suppress(OSError):
+                    os.unlink(marker)
+                return False
+        return True
+
+    @contextmanager
+    def _translate_media_errors(self, digest: str, pack_name: str | None) -> Iterator[None]:
         try:
-            return os.stat(self._prefix + validate_digest(digest)).st_size
-        except FileNotFoundError:
-            return None
+            yield
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            path = self.packs.get_path(pack_name) if pack_name else self.get_path(digest)
+            logger.warning("%s is unreadable: %s", path, error)
+            with suppress(OSError):  # A disk that cannot be written cannot be repaired either.
+                if pack_name is None:
+                    path.with_suffix(_UNREADABLE_SUFFIX).touch(0o600)
+                else:
+                    self.packs.mark_damaged(pack_name)
+            self.corrupt_count += 1
+            raise CorruptBlobError(digest) from error
 
     def measure_blob(self, digest: str) -> int:
         """Return the size in bytes. Raises MissingBlobError."""
@@ -200,7 +246,8 @@ class BlobStore:
 
     def delete(self, digest: str) -> None:
         """Delete the loose copy."""
-        delete_unused_file(self.get_path(digest))
+        delete_unused_file(path := self.get_path(digest))
+        delete_unused_file(path.with_suffix(_UNREADABLE_SUFFIX))
 
     def delete_duplicates(self, digests: Sequence[str]) -> None:
         """Delete the loose copy of each blob that has an intact one in a pack."""

@@ -22,8 +22,12 @@ from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
-from refbank.storage.blob_files import BlobFile
-from refbank.system.files import delete_unused_file, replace_file, sync_directory
+from refbank.storage.blob_files import BlobFile, suppress_media_errors
+from refbank.system.files import (
+    delete_unused_file,
+    replace_file,
+    sync_directory,
+)
 
 PACK_FORMAT_VERSION = 1
 MAX_PACK_BLOB_COUNT = 2048
@@ -65,12 +69,14 @@ def encode_pack_header(sizes: Mapping[str, int]) -> bytes:
     return b"".join(parts)
 
 
-def _read_entries(path: str, *, trusts_count: bool) -> bytes:
-    with contextlib.closing(BlobFile.open_file(path)) as file:
+def _read_entries(path: str, *, trusts_count: bool) -> bytes | None:
+    """Return None if the header is unreadable."""
+    with suppress_media_errors(), contextlib.closing(BlobFile.open_file(path)) as file:
         count = _HEADER.unpack(file.read_range(0, _HEADER.size).ljust(_HEADER.size))[2]
         count = min(count, MAX_PACK_BLOB_COUNT) if trusts_count else MAX_PACK_BLOB_COUNT
         content = file.read_range(_HEADER.size, _ENTRY.size * count)
-    return content[: len(content) - len(content) % _ENTRY.size]
+        return content[: len(content) - len(content) % _ENTRY.size]
+    return None if trusts_count else _read_entries(path, trusts_count=True)
 
 
 def _get_entry_digests(entries: bytes) -> Digests:
@@ -136,8 +142,9 @@ class Packs:
 
     def _read_damaged_entries(self, name: str) -> dict[str, tuple[int, int]]:
         path = self._prefix + name + _DAMAGED_SUFFIX
-        entries = _ENTRY.iter_unpack(_read_entries(path, trusts_count=False))
-        file_size = os.stat(path).st_size
+        if (content := _read_entries(path, trusts_count=False)) is None:
+            return {}
+        entries, file_size = _ENTRY.iter_unpack(content), os.stat(path).st_size
         return {d.hex(): (start, size) for d, start, size in entries if start + size <= file_size}
 
     def _load_changes(self, file_names: set[str]) -> PackIndex:
@@ -161,29 +168,41 @@ class Packs:
                     file_names = set(os.listdir(self.directory))
                 except FileNotFoundError:
                     file_names = set()
-                if file_names == self._file_names:
-                    return self._index
+                unreadable = (name for name, entries in self._index.damaged.items() if not entries)
                 with contextlib.suppress(FileNotFoundError):  # It was renamed since the listing.
+                    if file_names == self._file_names and not any(
+                        map(self._read_damaged_entries, unreadable)
+                    ):
+                        return self._index
                     self._index, self._file_names = self._load_changes(file_names), file_names
 
     def list_blobs(self, name: str) -> Digests:
         """Return the blobs of an undamaged pack in their order. Raises FileNotFoundError."""
-        return _get_entry_digests(_read_entries(self._prefix + name + _SUFFIX, trusts_count=True))
+        if (entries := _read_entries(self._prefix + name + _SUFFIX, trusts_count=True)) is None:
+            self.mark_damaged(name)
+            raise FileNotFoundError(
+                f"{self.get_path(name)} was unreadable, and is marked as damaged"
+            )
+        return _get_entry_digests(entries)
 
     def _open_entry(self, name: str, entry_index: int, digest: bytes) -> BlobFile | None:
-        file = BlobFile.open_file(self._prefix + name + _SUFFIX, name)
-        entry = file.read_range(_HEADER.size + _ENTRY.size * entry_index, _ENTRY.size)
-        stored_digest, offset, size = _ENTRY.unpack(entry.ljust(_ENTRY.size))
-        if stored_digest == digest and offset + size <= file.size:
-            file.offset, file.size = offset, size
-            return file
-        file.close()
+        with suppress_media_errors(), contextlib.ExitStack() as stack:
+            file = BlobFile.open_file(self._prefix + name + _SUFFIX, name)
+            stack.callback(file.close)
+            entry = file.read_range(_HEADER.size + _ENTRY.size * entry_index, _ENTRY.size)
+            stored_digest, offset, size = _ENTRY.unpack(entry.ljust(_ENTRY.size))
+            if stored_digest == digest and offset + size <= file.size:
+                file.offset, file.size = offset, size
+                stack.pop_all()
+                return file
         self.mark_damaged(name)  # or two keys collide, which then costs one rewrite of the pack
         return None
 
     def _open_indexed_blob(self, index: PackIndex, digest: str) -> BlobFile | None:
         if digest in index.numbers:
-            return BlobFile.open_file(self._prefix + digest + _SUFFIX, digest)
+            with suppress_media_errors():
+                return BlobFile.open_file(self._prefix + digest + _SUFFIX, digest)
+            self.mark_damaged(digest)
         raw_digest = bytes.fromhex(digest)
         key = compute_keys(np.frombuffer(raw_digest, DIGEST_DTYPE))[0]
         if (position := index.keys.searchsorted(key)) < len(index.keys):
@@ -192,11 +211,13 @@ class Packs:
                 return self._open_entry(index.names[number], entry_index, raw_digest)
         for name, entries in index.damaged.items():
             if digest in entries:
-                file = BlobFile.open_file(self._prefix + name + _DAMAGED_SUFFIX, name)
-                file.offset, file.size = entries[digest]
-                if file.compute_digest() == digest:
-                    return file
-                file.close()
+                with suppress_media_errors(), contextlib.ExitStack() as stack:
+                    file = BlobFile.open_file(self._prefix + name + _DAMAGED_SUFFIX, name)
+                    stack.callback(file.close)
+                    file.offset, file.size = entries[digest]
+                    if file.compute_digest() == digest:
+                        stack.pop_all()
+                        return file
         return None
 
     def open_blob(self, digest: str) -> BlobFile | None:

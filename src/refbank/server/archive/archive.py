@@ -71,6 +71,7 @@ class Archive:
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
+        self.unrepaired_digest: str | None = None  # a blob that the last repair could not fetch
         self.unpacked = UnpackedBlobs(store)
         self.collector = GarbageCollector(store.blobs)
         self.compaction = PreparedCompaction(self.fetcher)
@@ -107,6 +108,9 @@ class Archive:
             raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
         await self.collector.protect_blobs(request.digests, request.head_version)
         await self.fetcher.fetch_blobs(request.digests, request.source_id)
+        for entry in request.entries:  # The acknowledgement follows, and counts this copy.
+            if isinstance(entry, Contribution):
+                await self.fetcher.read_locally(self.store.blobs.check_blob, entry.blob)
         # A blob that was already present may come from a writer that has not yet synced.
         await asyncio.to_thread(sync_directory, self.store.blobs.directory)
         await asyncio.to_thread(self.copies.write_entries, request.entries)
@@ -394,4 +398,9 @@ class Archive:
             # Collection comes first: it may free the space that the repair needs.
             if is_due or self.collector.is_due:
                 await self.collect_garbage()
-            await self.repair_blobs(is_complete=is_due)
+            try:
+                await self.repair_blobs(is_complete=is_due)
+            except MissingBlobError as error:
+                self.unrepaired_digest = error.digest
+                raise
+        self.unrepaired_digest = None

@@ -8,10 +8,12 @@ import functools
 import logging
 import shutil
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError
+from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies
@@ -32,6 +34,7 @@ class Archives:
         self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
+        self._scrubbing_errors: list[str] = []  # of the last pass
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
@@ -134,10 +137,26 @@ class Archives:
             maintain = functools.partial(maintain_archive, name)
             self._maintenance.start_task(f"maintenance of {name}", maintain)
 
+    def list_problems(self) -> Iterator[Problem]:
+        errors = self._scrubbing_errors + [
+            f"{archive.store.blobs.get_path(digest)} is missing or damaged, and no reachable "
+            "node has a copy"
+            for archive in self.list_opened()
+            if (digest := archive.unrepaired_digest)
+        ]
+        if errors:
+            message = f"{errors[0]}; check this disk and the other nodes of the storage group"
+            yield Problem("blob_unreadable", self._coordinator.peers.member.node_id, message)
+
     async def scrub_blobs(self) -> None:
         """Verify every blob once at a bounded rate. A corrupt copy is deleted, then refetched."""
-        started_at = time.monotonic()
+        started_at, errors = time.monotonic(), []
         for archive in self.list_opened():
-            await scrub_store(archive.store.blobs, archive.name)
+            try:
+                errors += await scrub_store(archive.store.blobs, archive.name)
+            except OSError as error:
+                if archive in self.list_opened():  # Otherwise it has been deleted meanwhile.
+                    errors.append(f"listing {archive.store.blobs.directory} failed: {error}")
+        self._scrubbing_errors = errors
         idle_seconds = _SCRUB_IDLE_RATIO * (time.monotonic() - started_at)
         await asyncio.sleep(min(idle_seconds, _MAX_SCRUB_IDLE_SECONDS))

@@ -16,7 +16,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.concurrency import log_failure
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.packs import MAX_PACK_BLOB_COUNT
+from refbank.storage.packs import MAX_PACK_BLOB_COUNT, decode_digests
 from refbank.system.memory import release_free_memory
 
 PACKING_INTERVAL_SECONDS = 5.0
@@ -40,15 +40,18 @@ class Packer:
 
     async def pack_archive(self, archive: Archive) -> None:
         blobs = archive.store.blobs
+        index = await asyncio.to_thread(blobs.packs.read_index)
         digests = await asyncio.to_thread(archive.unpacked.list_digests)
         # Loading, copying or writing a history's packs frees many arrays of a few megabytes.
-        pack_count = len((await asyncio.to_thread(blobs.packs.read_index)).names)
+        pack_count = len(index.names)
         if pack_count != self._pack_counts.get(archive.part_type_id, 0):
             self._pack_counts[archive.part_type_id] = pack_count
             await asyncio.to_thread(release_free_memory)
         # The repair comes first, so that the new pack has the repaired blobs too.
-        if not archive.has_lost_blobs:
-            await asyncio.to_thread(rewrite_damaged_packs, blobs)
+        if index.damaged and not archive.has_lost_blobs:
+            missing = await asyncio.to_thread(blobs.find_missing, decode_digests(digests))
+            if not missing:  # Otherwise the damaged pack may have the last copy.
+                await asyncio.to_thread(rewrite_damaged_packs, blobs)
         # The newest blobs are read most often, and stay loose.
         if len(old := digests[: -(self._blob_count // 8 + 1)]) < self._blob_count:
             return

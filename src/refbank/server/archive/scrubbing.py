@@ -18,7 +18,9 @@ _BATCH_FILE_COUNT = 64
 logger = logging.getLogger(__name__)
 
 
-def _check_blobs(blobs: BlobStore, digests: list[str], part_type: str, is_loose: bool) -> float:
+def _check_blobs(
+    blobs: BlobStore, digests: list[str], part_type: str, is_loose: bool, errors: list[str]
+) -> float:
     """Check and remove items of `digests` for up to a second's budget; return the used seconds."""
     seconds = 0.0
     while digests and seconds < 1:
@@ -32,15 +34,20 @@ def _check_blobs(blobs: BlobStore, digests: list[str], part_type: str, is_loose:
             logger.warning("blob %s of part_type=%s was corrupt", digest, part_type)
         except MissingBlobError:
             continue  # Garbage collection has deleted it since the listing.
+        except OSError as error:  # It says nothing about the content, so the file stays.
+            errors.append(f"checking {blobs.get_path(digest)} failed: {error}")
     return seconds
 
 
-async def scrub_store(blobs: BlobStore, part_type: str) -> None:
-    """A corrupt loose copy is deleted, and a corrupt pack is marked. The repair then follows."""
+async def scrub_store(blobs: BlobStore, part_type: str) -> list[str]:
+    """Make each corrupt copy count as absent, for the repair. Return the other read errors."""
+    errors: list[str] = []
 
     async def check_blobs(digests: list[str], *, is_loose: bool) -> None:
         while digests:
-            seconds = await asyncio.to_thread(_check_blobs, blobs, digests, part_type, is_loose)
+            seconds = await asyncio.to_thread(
+                _check_blobs, blobs, digests, part_type, is_loose, errors
+            )
             await asyncio.sleep(seconds)
 
     # The order is random, so that frequent restarts leave no blob unverified.
@@ -53,3 +60,4 @@ async def scrub_store(blobs: BlobStore, part_type: str) -> None:
             await check_blobs(decode_digests(item), is_loose=True)
         else:
             await check_blobs([str(item)], is_loose=False)
+    return errors

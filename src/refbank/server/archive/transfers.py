@@ -158,7 +158,7 @@ class BlobFetcher:
             download = self._resume_download
         try:
             for member, is_relay in self._list_sources(digest, source_id):
-                if digest in self._blobs:
+                if await asyncio.to_thread(self._blobs.__contains__, digest):
                     return None
                 with suppress(UnavailableError, NotFoundError):
                     return await self._peers.watch_call(member, download(member, digest, is_relay))

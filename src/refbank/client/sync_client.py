@@ -172,6 +172,7 @@ class Client:
     list_stations = _make_blocking(AsyncClient.list_stations)
     list_station_changes = _make_blocking(AsyncClient.list_station_changes)
     list_station_reviews = _make_blocking(AsyncClient.list_station_reviews)
+    record_withdrawn_approval = _make_blocking(AsyncClient.record_withdrawn_approval)
     cancel_sequence = _make_blocking(AsyncClient.cancel_sequence)
     list_approvals = _make_blocking(AsyncClient.list_approvals)
     export_withdrawn_vectors = _make_blocking(AsyncClient.export_withdrawn_vectors)

@@ -5,10 +5,10 @@ from __future__ import annotations
 import logging
 import sqlite3
 import threading
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakSet
 
 import msgspec
@@ -97,6 +97,8 @@ COMMIT;
 """
 # By the format version that each starts from.
 _MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA)
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -216,13 +218,17 @@ class Database:
         self._transactions.generators.add(generator := self._run_transaction())
         return contextmanager(lambda: generator)()
 
-    def abort_transactions(self) -> None:
-        """Roll back and unlock whatever the calling thread has left open. Call it outside any.
+    def run_interruptible(self, function: Callable[..., T], *arguments: object) -> T:
+        """Call `function`, then roll back and unlock any transaction that it has left open.
 
         A KeyboardInterrupt within `__enter__` or `__exit__` skips the cleanup of a `with` block.
         """
-        for generator in list(self._transactions.generators):
-            generator.close()
+        enclosing = set(self._transactions.generators)
+        try:
+            return function(*arguments)
+        finally:
+            for generator in set(self._transactions.generators) - enclosing:
+                generator.close()
 
     def run_query(self, statement: str, *parameters: object) -> list[Any]:
         with self._lock, self._translate_errors():

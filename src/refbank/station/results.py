@@ -65,11 +65,13 @@ class StationState:
 
     patch_count: int
     waiting_patch_count: int  # not yet summarized, or held back by the upload budget
-    discarded_patch_count: int  # evicted by the disk budget while they were waiting
+    discarded_patch_count: int  # evicted by a release up to 0.4.0 while they were waiting
     unsent_contribution_count: int
     used_disk_bytes: int
     quarantined_batch_ids: list[int]
     withdrawn_batch_ids: list[int]
+    # Other batches with patches that will never be sent or resent: quarantined, corrupt or lost.
+    incomplete_batch_ids: list[int]
     # Unlike the calibration parts, so they stay at the station until `confirm_batch`.
     unconfirmed_batch_ids: list[int]
     unconfirmed_reasons: dict[int, str]  # by batch ID

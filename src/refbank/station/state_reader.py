@@ -130,6 +130,7 @@ class StateReader:
                 used_disk_bytes=self.database.count_used_bytes(),
                 quarantined_batch_ids=[i for i in quarantined_ids if i not in withdrawn_ids],
                 withdrawn_batch_ids=list(withdrawn_ids),
+                incomplete_batch_ids=self.reference_set.list_incomplete_batch_ids(),
                 unconfirmed_batch_ids=list(unconfirmed),
                 unconfirmed_reasons=unconfirmed,
                 held_uploads=[

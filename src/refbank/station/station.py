@@ -176,24 +176,33 @@ class Station:
         )
         components.calibrator.wait_for_outlier_search(deadline - time.monotonic())
 
-    def add_approved_patches(self, patches: ArrayLike, *, part_id: str | None = None) -> int:
+    def add_approved_patches(
+        self, patches: ArrayLike, *, part_id: str | None = None, deduplicate: bool = False
+    ) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster.
 
         A batch with a part that is unlike the calibration parts, or one that is approved during a
         shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
-        bank trace to `part_id`.
+        bank trace to `part_id`. With `deduplicate`, a repeated call returns the first one's batch
+        ID, unless that batch has been evicted, withdrawn or quarantined.
         """
         components = self._components
         self._check_open()
         model = parts.model if (parts := components.calibrator.parts) else None
-        return components.approvals.add_batch(
-            patches, validate_part_id(part_id), model, components.monitor.has_shift
+        return components.database.run_interruptible(
+            components.approvals.add_batch,
+            patches,
+            validate_part_id(part_id),
+            model,
+            components.monitor.has_shift,
+            deduplicate,
         )
 
     def confirm_batch(self, batch_id: int) -> None:
         """Let the next sync share an unconfirmed batch, once a person has seen its images."""
         self._check_open()
-        self._components.approvals.confirm_batch(batch_id)
+        components = self._components
+        components.database.run_interruptible(components.approvals.confirm_batch, batch_id)
 
     def withdraw_batch(
         self,
@@ -207,16 +216,18 @@ class Station:
         Return the acknowledged contributions with its rows; `wait_until_retracted` accepts each.
         Unsent near copies are quarantined, and sent ones are listed in
         `get_state().suspect_batch_ids`. After UnavailableError, the next sync completes the call.
+        After NotRecordedError, repeat it.
         """
         components = self._components
         self._check_open()
-        batch_id = components.reference_set.check_batch_id(batch_id)
         reason = create_message(RetractionRequest, reason=reason).reason
         with self._sync_lock:
             self._check_open()
             try:
                 bank = components.get_sync_bank(validate_timeout(timeout_seconds))
-                return components.synchronizer.withdraw_batch(bank, batch_id, reason)
+                return components.database.run_interruptible(
+                    components.synchronizer.withdraw_batch, bank, batch_id, reason
+                )
             finally:
                 components.reports.request_report()
 
@@ -234,8 +245,10 @@ class Station:
         with self._sync_lock:
             self._check_open()
             bank = components.get_sync_bank(validate_timeout(timeout_seconds))
-            receipts = components.synchronizer.sync_contributions(
-                bank, components.paths.get_local_manifest
+            receipts = components.database.run_interruptible(
+                components.synchronizer.sync_contributions,
+                bank,
+                components.paths.get_local_manifest,
             )
             properties = components.database.read_properties()
             if components.synchronizer.last_error is None:
@@ -400,4 +413,4 @@ class Station:
 
     def get_state(self) -> StationState:
         self._check_open()
-        return self._components.state_reader.read_state()
+        return self._components.database.run_interruptible(self._components.state_reader.read_state)

@@ -70,6 +70,22 @@ class StationCalls(LedgerCalls):
             part_type, "POST", path, SequenceCancellation, timeout_seconds, message=message
         )
 
+    async def record_withdrawn_approval(
+        self,
+        part_type: str,
+        station_id: str,
+        approval: Approval,
+        *,
+        timeout_seconds: float = TIMEOUT,
+    ) -> None:
+        """Add `approval` to `list_station_reviews`, so that an older disk does not send it."""
+        path = format_path(
+            part_type, "stations", validate_name(station_id, "station_id"), "withdrawn-approvals"
+        )
+        await self._request_ledger(
+            part_type, "POST", path, Approval, timeout_seconds, message=approval
+        )
+
     async def list_approvals(
         self, receipt: Receipt, *, timeout_seconds: float = TIMEOUT
     ) -> list[Approval]:

@@ -43,7 +43,8 @@ SCREENING_STATES = "reviews/influences/"  # what screening remembers of a statio
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
     named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
-    reviews = [f"{REVIEWS}{kind}/" for kind in ("rejected", "sequences", "quotas", "withdrawals")]
+    kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals")
+    reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
     nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
@@ -85,6 +86,10 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
 
 def format_deferred_withdrawals_key(part_type: str, contribution_id: str) -> str:
     return f"{REVIEWS}withdrawals/{part_type}/{contribution_id}"
+
+
+def format_withdrawn_approvals_prefix(part_type: str, station_id: str) -> str:
+    return f"{REVIEWS}withdrawn-approvals/{part_type}/{station_id}/"
 
 
 def format_unmatched_key(part_type: str, contribution_id: str) -> str:

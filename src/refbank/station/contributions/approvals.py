@@ -7,6 +7,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
+from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
@@ -22,6 +24,11 @@ _SHIFT_REASON = "it was approved during a shift of the inspected parts"
 _APPROVAL_SHIFT_REASON = "it is one of a run of approved parts that differ in the same way"
 
 logger = logging.getLogger(__name__)
+
+
+def _compute_digest(array: NDArray[Any], part_id: str | None) -> bytes:
+    hasher = blake3(repr((array.dtype.str, array.shape, part_id)).encode())
+    return hasher.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data).digest()
 
 
 class Approvals:
@@ -42,17 +49,27 @@ class Approvals:
         self._window_batch_ids: deque[int] = deque(maxlen=WINDOW_PART_COUNT)  # newest first
 
     def add_batch(
-        self, patches: ArrayLike, part_id: str | None, model: PartModel | None, has_shift: bool
+        self,
+        patches: ArrayLike,
+        part_id: str | None,
+        model: PartModel | None,
+        has_shift: bool,
+        deduplicate: bool,
     ) -> int:
         """`model` is None without a calibration. `has_shift` is that of the inspected parts."""
         array = convert_to_array(patches, "patches")
+        digest = _compute_digest(array, part_id) if deduplicate else None
         with self._database.open_transaction():
+            if digest and (batch_id := self._reference_set.find_intact_batch(digest)):
+                return batch_id
             with self._database.update_properties() as properties:
                 rows = reshape_to_rows(array, get_confirmed_dimension(properties), name="patches")
                 infer_dimension(properties, rows.shape[1])
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
             batch_id = self._reference_set.add_batch(rows, part_id)
+            if digest:
+                self._database.insert_row("batch_digests", batch_id, digest)
             reasons = {} if model is None else self._check_parts(batch_id, rows, array.shape, model)
             if has_shift:
                 reasons.setdefault(batch_id, _SHIFT_REASON)

@@ -123,6 +123,15 @@ class ReferenceSet:
                     self._database.insert_row("approvals", batch_id, array_id, time.time(), part_id)
         return batch_id
 
+    def find_intact_batch(self, digest: bytes) -> int | None:
+        """Return the stored batch with `digest`, unless any of its patches is quarantined."""
+        rows = self._database.run_query(
+            "SELECT batch_id FROM batch_digests JOIN batches USING (batch_id) "
+            "WHERE digest = ? AND NOT is_quarantined EXCEPT SELECT * FROM incomplete_batches",
+            digest,
+        )
+        return int(rows[0][0]) if rows else None
+
     def read_approval(self, batch_id: int) -> Approval:
         """Only the ID is known of a batch from release 0.3.0, or one that 0.4.0 evicted."""
         statement = "SELECT approved_at, part_id FROM approvals WHERE batch_id = ?"
@@ -172,6 +181,9 @@ class ReferenceSet:
             database.run_query(
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
+            )
+            database.run_query(
+                "DELETE FROM batch_digests WHERE batch_id NOT IN (SELECT batch_id FROM segments)"
             )
             return database.count_used_bytes() <= limit_bytes
 

@@ -104,11 +104,13 @@ class StationApi:
     async def add_approved_patches(
         self, request: web.Request, query: messages.ApprovalQuery
     ) -> messages.Approval:
-        """Store one approved part durably. A repeated request stores another batch."""
+        """Store one approved part durably. A repeated request returns the same batch_id."""
         patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
         add_patches = self.station.add_approved_patches
         return messages.Approval(
-            await self.threads.run_call(add_patches, patches, **_get_options(query))
+            await self.threads.run_call(
+                add_patches, patches, deduplicate=True, **_get_options(query)
+            )
         )
 
     async def confirm_batch(self, _: web.Request, query: messages.BatchQuery) -> messages.Done:

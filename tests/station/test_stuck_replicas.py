@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import json
 import time
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ import pytest
 from refbank import errors
 from refbank.client import version_source
 from refbank.protocol import heads
+from refbank.protocol.connection import Connection
 from refbank.replication.source import HeadNotice
 from refbank.station import floor
 from refbank.station.inspection import freshness, scoring_paths
@@ -253,3 +255,33 @@ def test_head_of_the_previous_release_counts_as_a_retraction_until_one_is_named(
     assert find_required_version(times, 900.0) == 7
     assert add_notice(times, create_notice(8, 5), 4, 100.0) == {5: 0.0}
     assert add_notice(times, create_notice(8, 3), 4, 100.0) == {}
+
+
+def test_age_on_the_cluster_includes_the_age_of_the_nodes_catalog(line, monkeypatch):
+    async def add_route_age(connection, method, path, **options):
+        headers, body = await request_once(connection, method, path, **options)
+        if path.endswith("/route"):
+            body = json.dumps(json.loads(body) | {"age_seconds": 600.0}).encode()
+        return headers, body
+
+    request_once = Connection.request_once
+    monkeypatch.setattr(Connection, "request_once", add_route_age)
+    station, part, _ = open_with_approved_defect(line, scoring="cluster")
+    with station:
+        assert station.inspect_part(part).seconds_since_confirmation >= 600
+
+
+def test_replica_follows_the_head_with_as_many_calibration_parts_as_dimensions(line):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(300))
+    with line.open_station(scoring="local") as station:
+        station.wait_until_ready()
+        station.calibrate_threshold(line.sample_parts(line.DIMENSION), 0.2, exclude_outliers=False)
+        version = line.publish_vectors(line.sample_patches(10))
+        line.wait_until(
+            lambda: (
+                (state := station.get_state()).replica_version == version
+                or "shape" in (state.replica_error or "")
+            )
+        )
+        assert station.inspect_part(line.sample_patches(20)).version == version

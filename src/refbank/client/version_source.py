@@ -7,6 +7,7 @@ import contextlib
 import logging
 import math
 import random
+import secrets
 import time
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
+from refbank.protocol.confirmations import verify_confirmation
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
@@ -58,10 +60,16 @@ class _Answer(NamedTuple):
     url: str
     head: HeadResponse
     answered_at: float  # at the earliest, by `read_uptime_seconds`
+    age_seconds: float  # infinite if it is unknown or not proven
 
-    @property
-    def age_seconds(self) -> float:
-        return math.inf if self.head.age_seconds is None else self.head.age_seconds
+
+def _verify_age(public_key: str, nonce: str, head: HeadResponse) -> float:
+    """A plant's node could withhold versions, and claim that its old head is current."""
+    statement, confirmation = read_statement(head.signed), head.confirmation
+    age_seconds = math.inf if head.age_seconds is None else head.age_seconds
+    if confirmation and verify_confirmation(public_key, nonce, statement, confirmation):
+        return max(age_seconds, confirmation.age_seconds)
+    return math.inf if statement.needs_confirmation else age_seconds
 
 
 class ClusterVersionSource:
@@ -99,8 +107,8 @@ class ClusterVersionSource:
         sources = self._head.sources if self._head else ()
         return any(source.url == url and source.site == self._site for source in sources)
 
-    def _verify_head(self, url: str, public_key: str, head: HeadResponse) -> HeadResponse:
-        """Return `head` if a storage node of this client's cluster has signed what it claims."""
+    def _verify_head(self, url: str, public_key: str, head: HeadResponse) -> None:
+        """Raise unless a storage node of this client's cluster has signed what `head` claims."""
         try:
             signed = verify_head(public_key, self._part_type, head.signed)
             cluster = self._connection.cluster.identity
@@ -117,12 +125,12 @@ class ClusterVersionSource:
             logger.warning("%s sent a wrong head: %s", url, error)
             self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
             raise
-        return head
 
     async def _request_head(
         self, url: str, known_version: int | None = None, wait_seconds: float = 0.0
     ) -> _Answer:
         public_key, sent_at = read_head_key(self._connection.token), read_uptime_seconds()
+        nonce = secrets.token_hex(16)
         try:
             head = await self._connection.transport.request_json(
                 url,
@@ -134,6 +142,7 @@ class ClusterVersionSource:
                     "wait_seconds": round(wait_seconds, 3),
                     "site": self._site,
                     "part_type_id": self._get_part_type_id(),
+                    "nonce": nonce,
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
@@ -143,7 +152,8 @@ class ClusterVersionSource:
                 self._head is None or head.part_type != self._head.part_type
             )
             answered_at = min(sent_at + (0 if has_changed else wait_seconds), read_uptime_seconds())
-            return _Answer(url, self._verify_head(url, public_key, head), answered_at)
+            self._verify_head(url, public_key, head)
+            return _Answer(url, head, answered_at, _verify_age(public_key, nonce, head))
         except NotFoundError as error:
             if "no endpoint matches" not in str(error):
                 raise
@@ -237,14 +247,17 @@ class ClusterVersionSource:
                     raise
             else:
                 if other.age_seconds < _STALE_SECONDS or other.head.version > answer.head.version:
-                    self._penalize_node(url, _MAX_POLL_SECONDS)
+                    # On a slow link, a current relay may only have missed its confirmation.
+                    is_stale = (answer.head.age_seconds or math.inf) > _STALE_SECONDS
+                    if is_stale or other.head.version > answer.head.version:
+                        self._penalize_node(url, _MAX_POLL_SECONDS)
                     return other
         return answer
 
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         # The jitter spreads subscribers that one publication has synchronized.
         poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
-        self.head_url, head, answered_at = await self._poll_head(
+        self.head_url, head, answered_at, age_seconds = await self._poll_head(
             known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
         )
         self._head = head
@@ -254,7 +267,7 @@ class ClusterVersionSource:
             version=head.version,
             digest=head.digest,
             cluster=self._connection.cluster.identity,
-            age_seconds=head.age_seconds,
+            age_seconds=age_seconds if math.isfinite(age_seconds) else None,
             answered_at=answered_at,
             signed=head.signed,
             retracted_version=statement.retracted_version,

@@ -33,6 +33,8 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     digest: str  # of the manifest; empty before the first version
     # The newest version that applied a retraction, or 0. None if unknown, as for release 0.3.0.
     retracted_version: int | None = None
+    # Its age counts only with a HeadConfirmation, which releases before 0.5.0 do not send.
+    needs_confirmation: bool = False
 
 
 class SignedHead(msgspec.Struct, frozen=True, kw_only=True):

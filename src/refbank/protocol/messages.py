@@ -127,6 +127,7 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     replicas: tuple[Replica, ...]
     has_quorum: bool = False  # the answering node sees one, so no restore has replaced its cluster
+    age_seconds: float | None = 0.0  # since a quorum last confirmed the version; None if none has
 
 
 class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

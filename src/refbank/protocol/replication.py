@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.confirmations import HeadConfirmation
 from refbank.protocol.heads import SignedHead
 from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.messages import PartType, Text
@@ -19,6 +20,7 @@ class HeadQuery(msgspec.Struct, frozen=True, kw_only=True):
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_HEAD_WAIT_SECONDS)] = 0.0
     site: Text | None = None  # the subscriber's
     part_type_id: str | None = None
+    nonce: Annotated[str, Meta(max_length=64)] | None = None  # asks for a confirmation
 
 
 class Source(msgspec.Struct, frozen=True):
@@ -37,3 +39,4 @@ class HeadResponse(msgspec.Struct, frozen=True, kw_only=True):
     signed: SignedHead  # the same three fields and the cluster's identity; trust only these
     age_seconds: float | None  # since a quorum last confirmed it; None if none has
     sources: tuple[Source, ...]  # the nodes that this subscriber should ask, best first
+    confirmation: HeadConfirmation | None = None  # None without a nonce, or if no voter answered

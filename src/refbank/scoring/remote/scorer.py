@@ -103,11 +103,12 @@ class RemoteScorer:
             self._route_url = random.choice(connection.endpoints)
         elif self._route_url is not None and connection.health.is_down(self._route_url):
             self._route_url = None
+        sent_at = read_uptime_seconds()
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
         is_first, self._route = self._route is None, msgspec.json.decode(body, type=Route)
         self._route_cluster_id = connection.cluster.cluster_id
-        if self._route.has_quorum:
-            self.confirmation = (self._route.version, read_uptime_seconds())
+        if self._route.has_quorum and self._route.age_seconds is not None:
+            self.confirmation = (self._route.version, sent_at - self._route.age_seconds)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         has_sole_replica = len(self._route.replicas) <= 1
         self._has_other_nodes |= len(connection.endpoints) > 1 or not has_sole_replica

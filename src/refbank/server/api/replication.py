@@ -2,16 +2,25 @@
 
 from __future__ import annotations
 
+import asyncio
+import random
+
+import msgspec
 from aiohttp import web
 
+from refbank.errors import RefbankError
+from refbank.protocol.confirmations import HeadConfirmation, sign_confirmation
 from refbank.protocol.credentials import check_replica_right, read_public_key
+from refbank.protocol.heads import read_statement
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.part_type_ids import check_not_retired
-from refbank.protocol.replication import HeadQuery
+from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.signatures import SigningKey
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
 from refbank.server.node import Node
+
+_CONFIRMATION_TIMEOUT_SECONDS = 2.0
 
 
 class ReplicationApi:
@@ -34,6 +43,27 @@ class ReplicationApi:
                 return key if key.public_key == read_public_key(token) else None
         return None
 
+    async def _fetch_confirmation(
+        self, request: web.Request, query: HeadQuery
+    ) -> HeadConfirmation | None:
+        """On a node that does not vote: have a voter sign a subscriber's nonce."""
+        node, is_forwarded = self._node, request[CREDENTIAL_KEY].role in ("node", "scorer")
+        voters = node.peers.list_admitted(node.catalog.list_voters())
+        if query.nonce is None or node.peers.member.is_voter or is_forwarded or not voters:
+            return None
+        try:
+            head = await node.transport.request_json(
+                random.choice(voters).url,
+                "GET",
+                request.path,
+                HeadResponse,
+                query={"nonce": query.nonce, "part_type_id": query.part_type_id},
+                timeout_seconds=_CONFIRMATION_TIMEOUT_SECONDS,
+            )
+        except RefbankError:
+            return None
+        return head.confirmation
+
     async def wait_for_head(self, request: web.Request) -> web.Response:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])
         query = parse_parameters(request.query, HeadQuery)
@@ -41,10 +71,19 @@ class ReplicationApi:
         part_type = await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
         check_not_retired(part_type)
         subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
-        head = await self._feed.wait_for_head(
-            part_type, query, subscriber_key, self._find_previous_key(request)
-        )
-        return create_json_response(head)
+        # At the start of the wait, so that a publication causes no burst of requests to the voters.
+        fetch = asyncio.create_task(self._fetch_confirmation(request, query))
+        try:
+            head = await self._feed.wait_for_head(
+                part_type, query, subscriber_key, self._find_previous_key(request)
+            )
+            confirmation = await fetch
+        finally:
+            fetch.cancel()
+        if self._node.peers.member.is_voter and query.nonce and head.age_seconds is not None:
+            keys, statement = self._node.keyring.private_keys, read_statement(head.signed)
+            confirmation = sign_confirmation(keys, query.nonce, statement, head.age_seconds)
+        return create_json_response(msgspec.structs.replace(head, confirmation=confirmation))
 
     async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])

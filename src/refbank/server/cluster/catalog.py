@@ -197,6 +197,7 @@ class Catalog:
             version=version,
             digest=digest,
             retracted_version=head.retracted_version if head else None,
+            needs_confirmation=True,
         )
 
     def _get_seal(self) -> Seal | None:

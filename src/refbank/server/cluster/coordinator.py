@@ -109,6 +109,7 @@ class Coordinator:
         """Run a transaction that changes the catalog, and tell `recipients` (default: all)."""
         position = self.catalog.position
         await self._check_store_position(position)
+        started_at = time.monotonic()
         result = await self.transact(
             conditions=conditions,
             puts={**puts, keys.CATALOG_CHANGED: b"1"},
@@ -117,6 +118,7 @@ class Coordinator:
         )
         trigger_failpoint("catalog-after-commit")
         self.catalog.apply_snapshot(result.records)
+        self.catalog.record_confirmation(started_at)
         await self.announce_changes(position, recipients)
         return result
 

@@ -257,7 +257,8 @@ class Peers:
         self._catalog.apply_peer_update(reply.catalog)
         is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
         is_applied &= reply.state.knows_members(self._catalog.members_revision)
-        if reply.catalog_age_seconds is not None and is_applied:
+        is_trusted = not (self.member.voting and member.is_scoring_only)  # A voter signs the age.
+        if reply.catalog_age_seconds is not None and is_applied and is_trusted:
             self._catalog.record_confirmation(sent_at - reply.catalog_age_seconds)
         if reply.reaches_voter and reply.descendants_cursor:
             self._uplinks[node_id] = reply.descendants_cursor

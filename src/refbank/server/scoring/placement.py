@@ -209,6 +209,7 @@ class Placement:
             digest=head.digest,
             replicas=replicas,
             has_quorum=self._peers.has_quorum(),
+            age_seconds=self._catalog.get_age_seconds(),
         )
 
     async def stage_version(self, draft: Manifest) -> None:

@@ -391,6 +391,13 @@ class StationReplica:
             record = None
         if notice.age_seconds is not None:
             self._record_confirmation(notice.digest, notice.answered_at - notice.age_seconds)
+        elif (
+            record
+            and served
+            and served.version < notice.version
+            and (confirmed_at := self.get_confirmation_time(served.digest))
+        ):
+            self._record_confirmation(notice.digest, confirmed_at)  # It lacks nothing from then.
         self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
             await asyncio.to_thread(self._record.write_owner, cluster_id, notice.part_type)

@@ -1,0 +1,64 @@
+"""A node that relays heads cannot make an old one look current."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from aiohttp import test_utils, web
+
+from refbank import AsyncClient
+from refbank.protocol.identity import CLUSTER_HEADER
+from refbank.storage.blobs import BlobStore
+
+
+async def request_head(cluster, path, query, min_version):
+    """Return the body and the headers of a voter's confirmed head."""
+    headers = {"Authorization": f"Bearer {cluster.admin_token}"}
+    async with aiohttp.ClientSession(headers=headers) as session, asyncio.timeout(180):
+        while True:
+            async with session.get(cluster.endpoints[0] + path, params=query) as response:
+                body = await response.json()
+            if body["version"] >= min_version and body["age_seconds"] is not None:
+                return body, {CLUSTER_HEADER: response.headers[CLUSTER_HEADER]}
+
+
+@pytest.mark.parametrize("confirmation", ["omitted", "replayed", "forwarded"])
+async def test_withheld_version_leaves_the_old_head_unconfirmed(
+    shared_cluster, admin_client, empty_part_type, create_rows, tmp_path, confirmation
+):
+    def publish_rows(sequence):
+        receipt = admin_client.submit_contribution(
+            empty_part_type, create_rows(50, sequence), station_id="s1", sequence=sequence
+        )
+        return admin_client.wait_until_published(receipt)
+
+    async def send_old_head(request):
+        body = old_body | {"age_seconds": 0.0, "sources": []}
+        if confirmation == "omitted":
+            body.pop("confirmation", None)
+        elif confirmation == "forwarded":
+            new_body, _ = await request_head(shared_cluster, path, request.query, new_version)
+            body["confirmation"] = new_body.get("confirmation")
+        return web.json_response(body, headers=headers)
+
+    path = f"/v1/part-types/{empty_part_type}/replica/head"
+    old_body, headers = await request_head(shared_cluster, path, {"nonce": "old"}, publish_rows(1))
+    new_version, application = publish_rows(2), web.Application()
+    application.router.add_get(path, send_old_head)
+    async with (
+        test_utils.TestServer(application) as server,
+        AsyncClient([str(server.make_url(""))], shared_cluster.admin_token) as client,
+    ):
+        source = client.create_version_source(empty_part_type, BlobStore(tmp_path))
+        notice = await source.wait_for_head(None, 0)
+    assert (notice.version, notice.age_seconds) == (1, None)
+
+
+async def test_every_kind_of_node_proves_the_age(shared_cluster, published_bank, tmp_path):
+    for url in shared_cluster.endpoints:
+        async with AsyncClient([url], shared_cluster.admin_token) as client, asyncio.timeout(180):
+            age_seconds = None
+            while age_seconds is None:  # A new source knows no node but `url`.
+                source = client.create_version_source("published", BlobStore(tmp_path))
+                age_seconds = (await source.wait_for_head(None, 0)).age_seconds
+            assert source.head_url == url and age_seconds >= 0

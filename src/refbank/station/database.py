@@ -6,7 +6,7 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -18,6 +18,7 @@ from blake3 import blake3
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
+from refbank.station.sqlite_reads import read_database
 from refbank.vectors import Vectors, compute_vectors_digest
 
 STATION_FORMAT_VERSION = 5
@@ -142,9 +143,12 @@ def _encode_properties(properties: Properties) -> bytes:
 def read_stored_properties(path: Path) -> Properties:
     """Read the properties of a database that a Station in another process may be using."""
     try:
-        uri = f"{path.absolute().as_uri()}?mode=rw"  # A crash leaves a journal to roll back.
-        with closing(sqlite3.connect(uri, _BUSY_TIMEOUT_SECONDS, uri=True)) as connection:
-            encoded = connection.execute("SELECT encoded FROM properties").fetchone()[0]
+        encoded = read_database(
+            path,
+            "rw",
+            lambda connection: connection.execute("SELECT encoded FROM properties").fetchone()[0],
+            _BUSY_TIMEOUT_SECONDS,
+        )
     except sqlite3.Error as error:
         raise InvalidInputError(f"cannot read the station's database {path}: {error}") from error
     return msgspec.json.decode(encoded, type=Properties)

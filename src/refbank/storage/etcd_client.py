@@ -117,6 +117,10 @@ class EtcdClient:
                     raise UnavailableError(f"no quorum: {error}") from error
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
+    async def call_other_member(self, call: Callable[[str], Awaitable[T]], excluded: str) -> T:
+        """Like an idempotent `call_any_member`, but try each endpoint except `excluded` once."""
+        return await self._call_each_member(call, True, excluded)
+
     async def _call_member(self, call: Callable[[str], Awaitable[T]], endpoint: str) -> T:
         """Call `endpoint`; demote it unless it succeeds or quickly rejects the request."""
         started_at = time.monotonic()
@@ -129,11 +133,12 @@ class EtcdClient:
             raise
 
     async def _call_each_member(
-        self, call: Callable[[str], Awaitable[T]], is_idempotent: bool
+        self, call: Callable[[str], Awaitable[T]], is_idempotent: bool, excluded: str | None = None
     ) -> T:
         now = time.monotonic()
         remaining = sorted(
-            self._get_endpoints(), key=lambda url: max(self._demoted_until.get(url, now), now)
+            (url for url in self._get_endpoints() if url != excluded),
+            key=lambda url: max(self._demoted_until.get(url, now), now),
         )
         running: set[asyncio.Task[T]] = set()
         errors: list[str] = []

@@ -16,6 +16,7 @@ from refbank.storage.etcd_client import (
     RequestRejectedError,
     ResponseTooLargeError,
 )
+from refbank.storage.etcd_revisions import RevisionCheck
 from refbank.storage.metadata import (
     Record,
     TransactionResult,
@@ -151,9 +152,23 @@ class EtcdStore:
     ) -> None:
         self._client = EtcdClient(get_endpoints, ssl_context)
         self._has_response_limit = False
+        self._revision_check = RevisionCheck(self._client)
 
-    async def _send_transaction(self, body: Json, is_idempotent: bool) -> TransactionResult:
+    async def _send_transaction(
+        self, body: Json, is_idempotent: bool, reads: Sequence[str], put_keys: Sequence[str] = ()
+    ) -> TransactionResult:
+        """Another member confirms the revisions of `reads`, and that it has written `put_keys`."""
+
         async def send_to_member(endpoint: str) -> TransactionResult:
+            result = await run_on_member(endpoint)
+            written = dict.fromkeys(put_keys if result.succeeded else (), result.revision)
+            expected = written | {key: record.revision for key, record in result.records.items()}
+            await self._revision_check.confirm_revisions(
+                endpoint, [*reads, *written], result.revision, expected
+            )
+            return result
+
+        async def run_on_member(endpoint: str) -> TransactionResult:
             post = functools.partial(self._client.post_request, endpoint)
             if not self._has_response_limit:
                 try:
@@ -175,11 +190,12 @@ class EtcdStore:
         reads: Sequence[str] = (),
     ) -> TransactionResult:
         body = encode_transaction(conditions=conditions, puts=puts, deletes=deletes, reads=reads)
-        return await self._send_transaction(body, is_idempotent=not (puts or deletes))
+        put_keys = list(puts or ())[:1] if conditions else []
+        return await self._send_transaction(body, not (puts or deletes), reads, put_keys)
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
         body = {"success": list(map(_encode_read, keys))}
-        return await self._send_transaction(body, is_idempotent=True)
+        return await self._send_transaction(body, is_idempotent=True, reads=keys)
 
     async def close(self) -> None:
         await self._client.close()

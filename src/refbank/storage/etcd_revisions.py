@@ -1,0 +1,73 @@
+"""Compares the revisions in one etcd member's answer with those of another member.
+
+A value's checksum cannot cover its revision, which etcd assigns later. A member with a corrupt one
+would accept a write that all others refuse, or give the catalog a position that no store reaches.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+from collections.abc import Mapping, Sequence
+
+from refbank.errors import UnavailableError
+from refbank.storage.etcd_client import EtcdClient, Json
+from refbank.storage.metadata import get_key_range
+
+_TIMEOUT_SECONDS = 1.5
+_MAX_CONFIRMED_KEY_COUNT = 100_000
+
+
+def _decode_revisions(response: Json) -> dict[str, int]:
+    return {
+        base64.b64decode(item["key"]).decode(errors="replace"): int(item.get("mod_revision", 0))
+        for result in response.get("responses", ())
+        for item in result["response_range"].get("kvs", ())
+    }
+
+
+class RevisionCheck:
+    def __init__(self, client: EtcdClient) -> None:
+        self._client = client
+        self._confirmed: dict[str, int] = {}  # the last revision of each key that two members had
+
+    async def confirm_revisions(
+        self, source: str, keys: Sequence[str], revision: int, expected: Mapping[str, int]
+    ) -> None:
+        """`expected` is what the endpoint `source` has for the keys and prefixes at `revision`.
+
+        Raises UnavailableError if other members answer, and none of them agrees.
+        """
+        if expected.items() <= self._confirmed.items():
+            return
+        options = {"revision": revision, "keys_only": True}
+        reads = [
+            {"request_range": {"key": start, "range_end": end, **options}}
+            for start, end in map(get_key_range, keys)
+        ]
+        dissenters: list[str] = []
+
+        async def compare_with_member(endpoint: str) -> None:
+            try:
+                response = await self._client.post_request(endpoint, "kv/txn", {"success": reads})
+                if _decode_revisions(response) == expected:
+                    return
+            except UnavailableError as error:
+                if "future revision" not in str(error):
+                    raise
+            dissenters.append(endpoint)
+            raise UnavailableError(f"etcd at {endpoint} has other revisions")
+
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                await self._client.call_other_member(compare_with_member, source)
+        except (UnavailableError, TimeoutError):
+            if dissenters:
+                raise UnavailableError(
+                    f"etcd at {source} and at {dissenters[0]} differ at revision={revision}; the "
+                    "database of one of them is corrupt"
+                ) from None
+            return
+        if len(self._confirmed) > _MAX_CONFIRMED_KEY_COUNT:
+            self._confirmed.clear()
+        self._confirmed.update(expected)

@@ -1,15 +1,21 @@
 """A corrupt etcd member is replaced, and a healthy one never is."""
 
 import asyncio
+import contextlib
+import errno
+import functools
 import re
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import process as etcd_process
 from refbank.server.etcd.wal import LogScrubber
+from refbank.server.rejoin.stores import open_metadata_store
+from refbank.storage.metadata import Record
 
 
 def flip_bit(path, offset, mask=1):
@@ -124,6 +130,49 @@ async def test_corruption_of_a_running_member_is_detected(create_cluster, monkey
                 await cluster.check_values(values, node)
         await cluster.wait_until_admitted(node)
         assert [node.repair_count for node in cluster.nodes] == [1, 0, 0]
+
+
+async def test_corrupt_revision_of_a_running_member_is_never_served(create_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 3600.0)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, _ = cluster.nodes
+        revision = (await cluster.transact(other, puts={"head": b"1"})).revision
+        # The key, its creation and its last change, as Protobuf fields.
+        record = b"head" + bytes([0x10, revision, 0x18, revision])
+        await cluster.wait_until(lambda: record in get_database_path(node).read_bytes())
+        flip_occurrences(get_database_path(node), record)
+        for conditions in ({}, {"head": revision ^ 64}):
+            store = open_metadata_store(node.config, cluster.list_members)  # prefers that member
+            options = {"conditions": conditions, "puts": dict.fromkeys(conditions, b"2")}
+            result = await cluster.retry(
+                functools.partial(store.transact, reads=["head"], **options)
+            )
+            await store.close()
+            assert result.records == {"head": Record(b"1", revision)}
+
+
+@pytest.mark.parametrize("name", ["progress", "wal"])
+async def test_member_with_an_unreadable_file_is_replaced(create_cluster, monkeypatch, name):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node = cluster.nodes[0]
+        values = await cluster.write_values(node, "committed")
+        await cluster.wait_for_progress(node)
+        await cluster.kill(node)
+        damaged_path, open_path = node.directory / "damaged", Path.open
+        damaged_path.hardlink_to(get_wal_path(node) if name == "wal" else node.directory / name)
+
+        def open_unless_damaged(path, *arguments, **options):
+            with contextlib.suppress(FileNotFoundError):
+                if path.samefile(damaged_path):
+                    raise OSError(errno.EIO, "Input/output error")
+            return open_path(path, *arguments, **options)
+
+        monkeypatch.setattr(Path, "open", open_unless_damaged)
+        await cluster.start(node)
+        assert node.repair_count == 1
+        await cluster.check_values(values, node)
 
 
 async def test_latent_log_corruption_is_repaired_once_the_others_have_a_quorum(

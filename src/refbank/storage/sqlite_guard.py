@@ -13,7 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.errors import UnavailableError
-from refbank.system.files import create_directory, sync_directory
+from refbank.system.files import create_directory, read_unless_damaged, sync_directory
 
 _REVISION_BYTES = 8
 _CHECKSUM_BYTES = 8
@@ -84,7 +84,7 @@ class RevisionMarks:
         revisions = [0]
         with contextlib.suppress(FileNotFoundError):
             for path in self.directory.iterdir():
-                content = path.read_bytes()
+                content = read_unless_damaged(path) or b""
                 revision = int.from_bytes(content[:_REVISION_BYTES], "little")
                 if content == _encode_mark(revision):
                     revisions.append(revision)

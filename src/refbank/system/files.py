@@ -201,10 +201,21 @@ def write_checked_file(path: Path, content: bytes) -> None:
     write_file_atomically(path, blake3(content).hexdigest().encode() + b"\n" + content)
 
 
+def read_unless_damaged(path: Path) -> bytes | None:
+    """Return the file's content, or None if two reads fail with a media error."""
+    for _ in range(2):
+        try:
+            return path.read_bytes()
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+    return None
+
+
 def read_checked_file(path: Path) -> bytes | None:
     """Return what `write_checked_file` wrote, or None if the file is absent or corrupt."""
     try:
-        checksum, _, content = path.read_bytes().partition(b"\n")
+        checksum, _, content = (read_unless_damaged(path) or b"").partition(b"\n")
     except FileNotFoundError:
         return None
     return content if checksum == blake3(content).hexdigest().encode() else None

@@ -13,6 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.server.rejoin.state import WalChecksum
+from refbank.system.files import is_media_error, read_unless_damaged
 
 _FRAME_HEADER_BYTES = 8
 _FILE_HEADER_BYTES = 128  # covers the first two records: a CRC, and the member and cluster IDs
@@ -74,8 +75,13 @@ def verify_wal(etcd_directory: Path, expected: WalChecksum) -> bool:
     paths = list_wal_files(etcd_directory)
     for path in paths:
         if path.name == expected.file_name:
-            with path.open("rb") as file:
-                return blake3(file.read(expected.byte_count)).hexdigest() == expected.digest
+            try:
+                with path.open("rb") as file:
+                    return blake3(file.read(expected.byte_count)).hexdigest() == expected.digest
+            except OSError as error:
+                if not is_media_error(error) or read_unless_damaged(path) is not None:
+                    raise
+                return False
     return bool(paths) and paths[0].name > expected.file_name
 
 
@@ -93,7 +99,8 @@ class LogScrubber:
         digests = {}
         for path in [*list_wal_files(self._directory)[:-1], *snapshots[-1:]]:
             with contextlib.suppress(FileNotFoundError):  # etcd purges old files.
-                content = path.read_bytes()
+                if (content := read_unless_damaged(path)) is None:
+                    return False
                 digests[path.name, len(content)] = blake3(content).digest()
         if any(self._digests.get(key, digest) != digest for key, digest in digests.items()):
             return False

@@ -1,9 +1,13 @@
 """A link between two etcd members fails while their nodes still reach each other."""
 
+import re
 import ssl
+
+import pytest
 
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import peer_links
+from refbank.server.etcd.process import EtcdProcess
 
 
 def list_broken_links(cluster):
@@ -42,13 +46,36 @@ def test_a_link_that_etcd_counts_twice_is_active():
     assert peer_links._ACTIVE_PEER_PATTERN.findall("\n".join(lines)) == ["a1", "a2"]
 
 
-async def test_a_broken_link_is_reported_until_it_works(create_cluster, monkeypatch):
+async def test_a_broken_link_is_reported_although_etcd_counts_it(create_cluster, monkeypatch):
+    read_text = EtcdProcess.read_text
+    async with create_cluster(3) as cluster:
+        _, first, second = cluster.nodes
+        block_peers(monkeypatch, pairs := [])
+        await cluster.start(*cluster.nodes)
+        await cluster.wait_for_progress(*cluster.nodes)
+
+        async def count_links_twice(etcd, path):
+            pattern = r"(?m)^(etcd_network_active_peers\{.*\}) (\d+)$"
+            return re.sub(pattern, lambda m: f"{m[1]} {int(m[2]) + 1}", await read_text(etcd, path))
+
+        monkeypatch.setattr(EtcdProcess, "read_text", count_links_twice)
+        pairs += [(first, second), (second, first)]
+        await cluster.kill(second)
+        await second.start()
+        await cluster.wait_until(lambda: "node-1->node-2" in list_broken_links(cluster))
+
+
+@pytest.mark.parametrize("leader", ["any", "hub", "first"])
+async def test_a_broken_link_is_reported_until_it_works(create_cluster, monkeypatch, leader):
     async with create_cluster(3) as cluster:
         hub, first, second = cluster.nodes
         block_peers(monkeypatch, pairs := [(first, second), (second, first)])
-        await cluster.start(hub, first)
-        await transfer_leadership(first, hub)  # Only a member that reaches the leader is admitted.
-        await cluster.start(second)
+        if leader == "any":
+            await cluster.start(*cluster.nodes)
+        else:
+            await cluster.start(hub, first)
+            await transfer_leadership(*((first, hub) if leader == "hub" else (hub, first)))
+            await cluster.start(second)
         expected = {"node-1->node-2", "node-2->node-1"}
         await cluster.wait_until(lambda: list_broken_links(cluster) == expected)
         pairs.clear()

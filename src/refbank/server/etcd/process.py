@@ -127,6 +127,16 @@ class EtcdProcess:
         body = await self._client.send_request(self.client_url, path, None, REQUEST_TIMEOUT_SECONDS)
         return body.decode(errors="replace")
 
+    async def can_reach_peer(self, peer_url: str) -> bool:
+        """Return whether the member at `peer_url` answers a request with this one's certificate."""
+        try:
+            await self._client.send_request(
+                peer_url, "/raft/probing", None, REQUEST_TIMEOUT_SECONDS
+            )
+        except UnavailableError:
+            return False
+        return True
+
     async def read_log_indexes(self) -> tuple[int, int] | None:
         """Return the committed and applied indexes of the Raft log, or None without an answer."""
         try:

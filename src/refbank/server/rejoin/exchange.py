@@ -30,6 +30,7 @@ class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
     records: dict[str, Progress]  # of the sender and its peers
     is_admitted: bool
     durable_boot_ids: dict[str, str]  # the newest boot of each peer that the sender has fsynced
+    etcd_link_count: int = 0  # the other members that the sender's etcd is connected to
 
 
 def _list_boot_ids(records: Mapping[str, Progress]) -> dict[str, str]:
@@ -44,7 +45,7 @@ class ProgressExchange:
         self._get_members, self._state_file = get_members, state_file
         self._exchanges = SingleFlight()
         self.peer_records = state_file.state.peer_records  # fsynced with the next own record
-        self.is_admitted = False
+        self.is_admitted, self.etcd_link_count = False, 0
         self.staleness: str | None = None  # why this disk is stale
         self.staleness_found = Signal()
 
@@ -66,6 +67,7 @@ class ProgressExchange:
             records=records,
             is_admitted=self.is_admitted,
             durable_boot_ids=_list_boot_ids(state.peer_records),
+            etcd_link_count=self.etcd_link_count,
         )
 
     def _apply_message(self, message: ProgressMessage) -> None:

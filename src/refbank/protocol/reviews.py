@@ -10,6 +10,7 @@ import msgspec
 from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.messages import Text
+from refbank.protocol.origins import Approval
 
 BATCH_IDS_HEADER = "Refbank-Batch-Ids"  # A header, since older nodes refuse unknown parameters.
 MAX_BATCH_ID_COUNT = 256
@@ -69,6 +70,7 @@ class StationReviews(msgspec.Struct, frozen=True, kw_only=True):
 
     uploads: list[ReviewedUpload] = []  # held or rejected
     max_reserved_sequence: int = 0  # by those uploads, or by a cancellation
+    withdrawn_approvals: list[Approval] = []  # the newest that it has recorded, uploaded or not
     unmatched_retraction_ids: list[str] = []  # the contribution IDs of the whole part type
 
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +24,7 @@ from refbank.vectors import Vectors
 
 # A reservation names the only contribution that may use its sequence, and this is no valid ID.
 _CANCELLED = b"cancelled"
-_MAX_CANCELLATION_COUNT = 256  # of one station; the oldest are deleted
+_MAX_RECORD_COUNT = 1024  # of a station's cancellations, and of its withdrawn approvals
 _UPLOADS_PER_READ = 20  # The metadata store limits the operations of a transaction.
 
 
@@ -37,8 +39,9 @@ class StationUploads:
     async def list_reviews(self, station_id: str) -> StationReviews:
         """Each held or rejected upload reserves its sequence, so the reservations list them."""
         name, prefix = self._name, self._format_reservation_prefix(station_id)
+        approvals_prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
         result = await self._coordinator.transact(
-            reads=[prefix, keys.format_unmatched_key(name, "")]
+            reads=[prefix, approvals_prefix, keys.format_unmatched_key(name, "")]
         )
         reservations = {
             int(key.removeprefix(prefix)): record.value
@@ -53,6 +56,11 @@ class StationUploads:
         return StationReviews(
             uploads=uploads,
             max_reserved_sequence=max(reservations, default=0),
+            withdrawn_approvals=[
+                msgspec.json.decode(record.value, type=Approval)
+                for key, record in result.records.items()
+                if key.startswith(approvals_prefix)
+            ],
             unmatched_retraction_ids=[item.contribution_id for item in unmatched],
         )
 
@@ -70,17 +78,31 @@ class StationUploads:
             if (entry := held_uploads.find_review_entry(records, name, key))
         ]
 
-    async def cancel_sequence(self, station_id: str, sequence: int) -> None:
-        """Reserve `sequence`. Acknowledgements and holds are conditional on that key."""
-        key = keys.format_reservation_key(self._name, station_id, sequence)
-        prefix = self._format_reservation_prefix(station_id)
+    async def _add_record(
+        self, prefix: str, name: str, value: bytes, may_delete: Callable[[bytes], bool]
+    ) -> None:
+        """Write the key unless it exists, and delete the oldest beyond _MAX_RECORD_COUNT."""
+        key = prefix + name
         while key not in (records := (await self._coordinator.transact(reads=[prefix])).records):
-            cancelled = sorted((r.revision, k) for k, r in records.items() if r.value == _CANCELLED)
+            old = sorted((r.revision, k) for k, r in records.items() if may_delete(r.value))
             await self._coordinator.transact(
                 conditions={key: 0},
-                puts={key: _CANCELLED},
-                deletes=[k for _, k in cancelled[:-_MAX_CANCELLATION_COUNT][:_UPLOADS_PER_READ]],
+                puts={key: value},
+                deletes=[k for _, k in old[:-_MAX_RECORD_COUNT][:_UPLOADS_PER_READ]],
             )
+
+    async def cancel_sequence(self, station_id: str, sequence: int) -> None:
+        """Reserve `sequence`. Acknowledgements and holds are conditional on that key."""
+        prefix = self._format_reservation_prefix(station_id)
+        await self._add_record(prefix, str(sequence), _CANCELLED, lambda value: value == _CANCELLED)
+
+    async def record_withdrawn_approval(self, station_id: str, approval: Approval) -> None:
+        await self._add_record(
+            keys.format_withdrawn_approvals_prefix(self._name, station_id),
+            f"{approval.batch_id}-{approval.approved_at}",
+            msgspec.json.encode(msgspec.structs.replace(approval, part_id=None)),
+            lambda _: True,
+        )
 
     async def find_contribution(self, contribution_id: str) -> tuple[ContributionRecord, str]:
         """Return an acknowledged contribution's record and blob, published or not."""

@@ -7,6 +7,7 @@ import numpy as np
 from refbank.errors import ContributionRejectedError, HeldForReviewError, ReviewError
 from refbank.protocol.ledger import ContributionRecord, Withdrawal, compute_contribution_id
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import ReviewedUpload, StationReviews
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import VectorIds
@@ -22,6 +23,7 @@ class StationLedger:
         self.records: dict[str, ContributionRecord] = {}
         self.reviews: dict[str, ReviewedUpload] = {}
         self.unmatched_retraction_ids: set[str] = set()
+        self.withdrawn_approvals: list[Approval] = []
         self.min_sequence = 1  # above every sequence that is known to be used
 
     def __contains__(self, digest: str) -> bool:
@@ -32,6 +34,7 @@ class StationLedger:
         uploads = (item for item in reviews.uploads if item.review.digest not in self.records)
         self.reviews = {item.review.digest: item for item in uploads}
         self.unmatched_retraction_ids = set(reviews.unmatched_retraction_ids)
+        self.withdrawn_approvals = reviews.withdrawn_approvals
         sequences = [reviews.max_reserved_sequence, *(r.receipt.sequence for r in records)]
         self.min_sequence = max(self.min_sequence, 1 + max(sequences))
 

@@ -154,10 +154,10 @@ class Synchronizer:
                 f"repeat the call: {error}"
             ) from error
         try:
-            contribution_ids = (
-                self._withdraw_rows(bank, delivery, batch_id) if may_be_uploaded else []
-            )
+            contribution_ids = self._withdraw_rows(bank, delivery, batch_id)
         except (UnavailableError, ConflictError) as error:  # The latter during an upgrade.
+            if not may_be_uploaded:
+                return []
             raise UnavailableError(
                 f"batch_id={batch_id} is withdrawn at the station, but its rows may stay in the "
                 f"bank until the next sync: {error}"

@@ -27,6 +27,8 @@ from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.retraction_log import RetractionLog, repeat_withdrawal
 
+_ANNOUNCED_BATCH_COUNT = 256  # The cluster keeps four times as many for each station ID.
+
 _Uploads = dict[str, OutboxEntry | None]  # by digest; None for a foreign one
 
 logger = logging.getLogger(__name__)
@@ -153,6 +155,8 @@ class BatchWithdrawals:
         """Withdraw a recorded batch from its settled uploads. Return the affected contributions."""
         uploads = self._find_uploads([batch_id])[batch_id]
         result = self._send_withdrawal(batch_id, uploads)
+        with contextlib.suppress(NotFoundError):  # from a node of a release up to 0.4.0
+            self.announce_batch(batch_id)
         if self.error is not None:
             raise self.error
         found_ids = {*result.contribution_ids, *result.held_ids}
@@ -165,6 +169,16 @@ class BatchWithdrawals:
                 f"cluster can identify its rows in {missing_ids}; retract those contributions"
             )
         return result.contribution_ids
+
+    def announce_batch(self, batch_id: int) -> None:
+        """Tell the cluster, since an older state of this disk may hold the batch unsent."""
+        approval, bank = self._reference_set.read_approval(batch_id), self._bank
+        is_known = any(map(approval.is_same_batch, self._ledger.withdrawn_approvals))
+        if approval.approved_at is not None and not is_known:
+            station_id = self._database.read_properties().station_id
+            bank.client.record_withdrawn_approval(
+                bank.part_type, station_id, approval, timeout_seconds=bank.timeout_seconds
+            )
 
     def _find_named_batch(self, item: Withdrawal, entries: Iterable[OutboxEntry]) -> int | None:
         """Return this disk's batch that `item` names. `entries` have its upload's digest."""
@@ -214,6 +228,10 @@ class BatchWithdrawals:
         for entry in self._outbox.list_entries() if withdrawals else ():
             entries.get(entry.digest, []).append(entry)
         batch_ids = set(list_withdrawn_batches(self._database))
+        for approval in self._ledger.withdrawn_approvals:
+            own = self._reference_set.read_approval(approval.batch_id)
+            if own.batch_id not in batch_ids and own.is_same_batch(approval):
+                self.record_batch(own.batch_id, "withdrawn on a later state of the station's disk")
         statement = "SELECT withdrawal_id FROM row_withdrawals"
         recorded_ids = {key for (key,) in self._database.run_query(statement)}
         for digest, items in withdrawals.items():
@@ -256,6 +274,10 @@ class BatchWithdrawals:
                 if not self._is_cluster_unavailable:
                     with self._record_failure():
                         repeat_withdrawal(bank.client, records[digest], item, bank.timeout_seconds)
+        newest_ids = list(list_withdrawn_batches(self._database))[-_ANNOUNCED_BATCH_COUNT:]
+        with self._record_failure(), contextlib.suppress(NotFoundError):  # from an older node
+            for batch_id in () if self._is_cluster_unavailable else newest_ids:
+                self.announce_batch(batch_id)
 
 
 def _merge_withdrawals(*sources: Mapping[str, Iterable[Withdrawal]]) -> dict[str, set[Withdrawal]]:

@@ -14,6 +14,7 @@ from refbank.banks.segments import ArrayExtent, decode_segment_header
 from refbank.banks.shards import BASE_KIND, DELTA_KIND
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.storage.blob_files import suppress_media_errors
 from refbank.storage.blobs import BlobStore
 from refbank.storage.file_reads import ReadRequest, read_ranges
 from refbank.vectors import VectorIds, Vectors
@@ -26,8 +27,9 @@ _READ_ROW_COUNT = 2**14
 
 
 def _read_prefixes(blobs: BlobStore) -> Iterator[tuple[Path, bytes]]:
-    for path in map(blobs.get_path, blobs.list_digests()):
-        with contextlib.suppress(FileNotFoundError):
+    """Skip unreadable files, so that nothing is assembled from their rows."""
+    for path in (blobs.get_path(digest) for digest in blobs.list_digests() if digest in blobs):
+        with contextlib.suppress(FileNotFoundError), suppress_media_errors():
             with path.open("rb") as file:
                 prefix = file.read(HEADER_BYTES)
             yield path, prefix
@@ -37,7 +39,7 @@ def list_stored_manifests(blobs: BlobStore) -> list[Manifest]:
     """Return the intact manifests in `blobs`, newest first."""
     manifests = []
     for path, prefix in _read_prefixes(blobs):
-        with contextlib.suppress(FileNotFoundError, InvalidInputError):
+        with contextlib.suppress(FileNotFoundError, InvalidInputError), suppress_media_errors():
             if prefix.startswith(_MANIFEST_PREFIX) and path.stat().st_size < _MAX_MANIFEST_BYTES:
                 manifests.append(manifest := decode_manifest(path.read_bytes()))
                 if manifest.digest != path.name:
@@ -60,11 +62,11 @@ class LocalRows:
     """The rows in a store's segments. They are not verified, so check what is made from them."""
 
     def __init__(self, blobs: BlobStore, kinds: Collection[str], dimension: int) -> None:
-        self._dimension = dimension
+        self._blobs, self._dimension = blobs, dimension
         self._segments: list[tuple[Path, ArrayExtent]] = []
         id_arrays = [np.empty(0, np.int64)]
         for path, prefix in _read_prefixes(blobs):
-            with contextlib.suppress(FileNotFoundError, InvalidInputError):
+            with contextlib.suppress(FileNotFoundError, InvalidInputError), suppress_media_errors():
                 kind, extents, size = decode_segment_header(prefix)
                 arrays = find_row_arrays(kind, extents) if kind in kinds else None
                 if arrays and arrays[1].shape[1] == dimension and path.stat().st_size == size:
@@ -95,6 +97,7 @@ class LocalRows:
                 paths, target_files, starts[target_files] + row_bytes * positions, row_bytes
             )
             if (failed_file := read_ranges(request)) >= 0:
+                self._blobs.verify(self._segments[failed_file][0].name)  # A retry then skips it.
                 raise UnavailableError(f"cannot read the rows in {paths[failed_file]}")
             result[targets] = request.buffer.view(np.float32).reshape(len(targets), -1)
         return result

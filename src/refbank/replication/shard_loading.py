@@ -101,7 +101,7 @@ def read_row_file(
 ) -> tuple[Arrays, RowTable, int]:
     """Verify a segment in one pass. Return its other arrays, its unsorted rows and their dimension.
 
-    Raises MissingBlobError, after it has removed a corrupt file.
+    Raises MissingBlobError, also for a corrupt or unreadable file, which then counts as absent.
     """
     hasher = blake3()
     try:
@@ -109,8 +109,8 @@ def read_row_file(
             arrays, extent = _stream_segment(file, hasher, kind)
     except FileNotFoundError:
         raise MissingBlobError(digest) from None
-    except (InvalidInputError, ValueError):
-        blobs.check_blob(digest)  # The header may be corrupt.
+    except (InvalidInputError, ValueError, OSError):
+        blobs.check_blob(digest)  # The header may be corrupt, or the file unreadable.
         raise
     if hasher.hexdigest() != digest:
         blobs.check_blob(digest)

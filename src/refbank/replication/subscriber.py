@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import errno
 import functools
 import logging
 import time
@@ -249,19 +248,15 @@ class Subscriber:
                 if loaded.manifest.version >= current_version
                 or digest not in loaded.list_row_files()
             }
-            await run_at_low_priority(functools.partial(self._delete_if_damaged, digest))
+            await run_at_low_priority(functools.partial(self._check_row_file, digest))
             if any(digest in loaded.list_row_files() for loaded in self._versions.values()):
                 await self._source.fetch_blobs([digest])
             self.files.damaged_digests.discard(digest)
 
-    def _delete_if_damaged(self, digest: str) -> None:
+    def _check_row_file(self, digest: str) -> None:
+        """A corrupt or unreadable file counts as absent afterwards."""
         create_directory(self.blobs.directory)
-        try:
-            self.blobs.verify(digest)
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            self.blobs.delete(digest)
+        self.blobs.verify(digest)
 
     def switch_version(self, loaded: LoadedVersion) -> bool:
         """Record that `loaded` is committed. Make it current, and return True, if it is newer."""

@@ -7,6 +7,7 @@ import os
 
 from blake3 import blake3
 
+from refbank.storage.blob_files import suppress_media_errors
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.files import delete_unused_file, replace_file
 
@@ -49,8 +50,9 @@ class PartialBlob:
         """Store the blob durably if it matches its digest, and otherwise discard it."""
         hasher = blake3()
         with self._path.open("r+b", buffering=0) as file:
-            while chunk := file.read(_READ_BYTES):
-                hasher.update(chunk)
+            with suppress_media_errors():  # The digest then differs.
+                while chunk := file.read(_READ_BYTES):
+                    hasher.update(chunk)
             if is_intact := hasher.hexdigest() == self._digest:
                 os.fsync(file.fileno())
         if is_intact:

@@ -82,6 +82,50 @@ def test_a_retraction_holds_in_every_later_restore(clientless_line, clusters):
         assert line.compute_distances(np.concatenate([resent, replaced])).min() > 2
 
 
+def test_a_retracted_defect_never_passes_at_its_station_after_a_restore(clientless_line, clusters):
+    line, part = clientless_line, clientless_line.export_bank()[:20]
+    part[0, :2] += 0.5 + (part[0, :2] < 0.7)
+    (receipt,) = clusters.sync_station(patches=part[:1])
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert station.inspect_part(part).outcome == "pass"
+        line.retract_contribution(receipt)
+        line.sync_station(station)
+    clusters.restore_backup("backup")
+    with clusters.open_station() as station:
+        outcomes = set()
+        line.wait_until(
+            lambda: outcomes.add(station.inspect_part(part).outcome) or "fail" in outcomes
+        )
+        assert "pass" not in outcomes
+        line.wait_until(lambda: station.inspect_part(line.sample_patches(20)).outcome == "pass")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a restore with new keys looks like an outage to old bundles"
+)
+def test_a_plant_node_with_an_old_bundle_stops_serving_after_a_restore(clientless_line, tmp_path):
+    def run_command(name, cluster):
+        arguments = [name, tmp_path / "backup", "--config", cluster.client_config_path]
+        subprocess.run([sys.executable, "-m", "refbank", *arguments], check=True)
+
+    line, part = clientless_line, clientless_line.sample_patches(20)
+    with LocalCluster(tmp_path / "old", 1, scoring_node_count=1) as old_cluster:
+        line.client = old_cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(part)
+        token = line.client.create_credential("station", "s1").token
+        run_command("backup", old_cluster)
+        with Client(old_cluster.endpoints[1:], token) as plant_client:
+            old_cluster.kill_node(0)
+            plant_client.score_patches(line.part_type, part, timeout_seconds=180)
+            with LocalCluster(tmp_path / "new", 1) as new_cluster:
+                run_command("restore", new_cluster)
+                with pytest.raises(errors.UnavailableError):
+                    plant_client.score_patches(line.part_type, part)
+
+
 def test_a_backup_keeps_an_unmatched_retraction(clientless_line, clusters):
     line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
     clusters.run_command("backup", "backup")

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 import random
 import threading
 import time
@@ -23,6 +24,7 @@ from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 
 _POLL_SECONDS = 10.0
+_REMOVAL_POLL_SECONDS = 1.0  # while no part passes for a removal that a restore has lost
 _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessary.
 # A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
 _CHECK_INTERVAL_SECONDS = 60.0
@@ -75,6 +77,7 @@ class HeadTracker:
         # `adopt_version` does not wait for versions up to this one.
         self._released_version = read_statement(self._heads[0]).version if self._heads else 0
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
+        self._removal_version = 0.0  # the first with the removals that a restore had lost
         self._needs_check = self._is_requested = True
         self._checked_at, self._is_stopping = time.monotonic(), False
         self._thread = threading.Thread(target=self._run_loop, name="refbank-heads", daemon=True)
@@ -121,9 +124,24 @@ class HeadTracker:
         """Raise UnavailableError if the cluster has lost a version that the station adopted."""
         self._update_state(timeout_seconds, needs_check=True)
 
+    def _awaits_removals(self) -> bool:
+        """Return whether a restore may have lost removals that no version has applied again."""
+        if math.isinf(self._removal_version):
+            return True
+        cluster_id = get_cluster_id(self._binding.identity)
+        return bool(self.retractions.digests or self.retractions.withdrawals) and any(
+            get_cluster_id(read_statement(head).cluster) not in (None, cluster_id)
+            for head in self._heads
+        )
+
     def describe_divergence(self, version: int, digest: str) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
+        if self._awaits_removals() or version < self._removal_version:
+            return (
+                f"after a restore or a recovery, version={version} may hold retracted rows of this "
+                "station; parts pass again once a version has applied those retractions"
+            )
         if (lost := self._lost) is None or version < lost[0].version or digest == lost[0].digest:
             return None
         return f"version={version} may lack retractions: {lost[1]}"
@@ -131,10 +149,11 @@ class HeadTracker:
     def _run_loop(self) -> None:
         has_failed = False
         while True:
+            seconds = _REMOVAL_POLL_SECONDS if self._awaits_removals() else _POLL_SECONDS
             with self._changed:
                 self._changed.wait_for(
                     lambda: self._is_requested or self._is_stopping,
-                    _POLL_SECONDS * random.uniform(0.9, 1.1),
+                    seconds * random.uniform(0.9, 1.1),
                 )
                 if self._is_stopping and (has_failed or not self._is_requested):
                     return
@@ -209,6 +228,9 @@ class HeadTracker:
                 raise UnavailableError(check.message)
             if check.outcome == "obsolete":
                 self.retractions.repeat_retractions(timeout_seconds)
+                self._removal_version = self.retractions.find_removal_version(timeout_seconds)
+                if math.isinf(self._removal_version):
+                    continue  # The head stays stored, so that a restart waits too.
                 with self._changed:  # An adopted cluster numbers its versions from 1.
                     self._released_version = 0
             if check.outcome == "obsolete" or head != self._heads[-1]:

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -127,3 +128,13 @@ class RetractionLog:
                 with contextlib.suppress(InvalidInputError):
                     repeat_withdrawal(self._client, record, item, timeout_seconds)
         self._store_state(msgspec.structs.replace(self._state, version=0))
+
+    def find_removal_version(self, timeout_seconds: float) -> float:
+        """Return the first version with all repeated removals; infinite while one is pending."""
+        digests = self.digests | self.withdrawals.keys()
+        versions = (
+            record.get_event_version("retracted") or math.inf
+            for record in (self._list_changes(0, timeout_seconds) if digests else ())
+            if record.receipt.digest in digests and (record.retraction or record.withdrawals)
+        )
+        return max(versions, default=0)

@@ -208,8 +208,12 @@ class Withdrawals:
         ]
         if len(set(identifiers)) < len(identifiers):
             raise InvalidInputError("contributions names a contribution_id twice")
+        reads = [
+            *self._list_prefixes(),
+            *(keys.format_rejected_key(self._name, i) for i in identifiers),
+        ]
         while True:
-            snapshot, plan = await self._ingest.read_ledger(self._list_prefixes()), _Plan()
+            snapshot, plan = await self._ingest.read_ledger(reads), _Plan()
             for selection in request.contributions:
                 await self._plan_withdrawal(plan, snapshot, selection, request, credential)
             if _is_too_large(plan.appended):

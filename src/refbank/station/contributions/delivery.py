@@ -116,7 +116,9 @@ class Delivery:
         self._retractions.repeat_lost_retractions()
         self.withdrawals.adopt_withdrawals()
         self.settle_withdrawn_uploads(set(list_withdrawn_batches(self._database)))
-        self.withdrawals.complete_withdrawals()
+        if self.withdrawals.complete_withdrawals():
+            self._refresh_ledger()
+            self.withdrawals.adopt_withdrawals()
         self._retractions.quarantine_removed_uploads()
         for entry in self._outbox.list_entries():
             if (error := self.ledger.find_review_error(entry.digest)) is not None:
@@ -200,7 +202,8 @@ class Delivery:
         if entry.is_cancelled:
             return False
         try:
-            self._cancel_sequence(entry.sequence)
+            if all(r.receipt.sequence != entry.sequence for r in self.ledger.records.values()):
+                self._cancel_sequence(entry.sequence)
         except NotFoundError:
             return self._poll_entry(entry)
         if self._poll_entry(entry):

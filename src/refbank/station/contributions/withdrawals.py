@@ -253,9 +253,12 @@ class BatchWithdrawals:
             logger.error("a withdrawal is not recorded, and the next sync repeats it: %s", error)
             self.error, self._is_cluster_unavailable = error, isinstance(error, UnavailableError)
 
-    def complete_withdrawals(self) -> None:
-        """Send what the cluster still lacks. A refused withdrawal delays no other."""
-        stored = self._ledger.list_withdrawals()
+    def complete_withdrawals(self) -> bool:
+        """Send what the cluster still lacks, and return whether it has accepted a batch.
+
+        A refused withdrawal delays no other.
+        """
+        stored, has_sent = self._ledger.list_withdrawals(), False
         for batch_id, uploads in self._find_uploads(list_withdrawn_batches(self._database)).items():
             approval, due = self._reference_set.read_approval(batch_id), {}
             for digest, entry in uploads.items():
@@ -267,6 +270,7 @@ class BatchWithdrawals:
             if due and not self._is_cluster_unavailable:
                 with self._record_failure():
                     self._send_withdrawal(batch_id, due)
+                    has_sent = True
         known = _merge_withdrawals(self._log.withdrawals, list_row_withdrawals(self._database))
         bank, records = self._bank, self._ledger.records
         for digest in known.keys() & records.keys():
@@ -278,6 +282,7 @@ class BatchWithdrawals:
         with self._record_failure(), contextlib.suppress(NotFoundError):  # from an older node
             for batch_id in () if self._is_cluster_unavailable else newest_ids:
                 self.announce_batch(batch_id)
+        return has_sent
 
 
 def _merge_withdrawals(*sources: Mapping[str, Iterable[Withdrawal]]) -> dict[str, set[Withdrawal]]:

@@ -1,0 +1,25 @@
+# An old disk published rejected or withdrawn rows
+
+**Found by.** An independent tester of contributions; the withdrawals, by reading the code.
+
+**How it showed.** All 800 rows of a rejected upload were published from a disk image that predated
+it. The same held for a batch that was withdrawn from a held upload, or before any upload.
+
+**Cause.** A station learned only of removals in the ledger, and of reviews of its own outbox
+entries.
+
+**Fix.** Before each upload it also lists its held and rejected uploads with their waiting
+withdrawals, and its withdrawn approvals. A review now holds the range of its approval times, which
+tells an old disk's batches from a new PC's with the same IDs. For a review from an earlier release,
+batches with those IDs that were approved up to a day after the hold are quarantined.
+
+**Attempts and alternatives.** Storing every approval in the review could add a megabyte to the
+metadata store for one upload.
+
+**Cost.** One more quorum read for each sync and each upload, and two new endpoints. The cluster
+keeps the newest 1,024 withdrawn approvals of each station. `withdraw_batch` of an unsent batch
+still returns during an outage; only that disk knows of it until the next sync.
+
+**Tests.** `test_old_disk_learns_of_a_removal_from_a_held_upload` and
+`test_old_disk_does_not_send_a_batch_that_was_withdrawn_before_its_upload` in
+tests/station/test_removals.py.

@@ -1,0 +1,17 @@
+# A withdrawal on a full disk looked like one that a sync completes
+
+**Found by.** An independent tester of contributions.
+
+**How it showed.** `withdraw_batch` raised `UnavailableError`, and all 800 rows stayed after three
+syncs.
+
+**Cause.** The database reports a failed write with that type too.
+
+**Fix.** Any such failure before the intent is stored raises `NotRecordedError`, which the service
+returns with status 507. The tester's script expects `UnavailableError`, so it now ends with the new
+error; the test below replaces it.
+
+**Cost.** A new error type.
+
+**Tests.** `test_withdrawal_that_the_disk_refuses_raises_another_error_than_an_outage` in
+tests/station/test_removals.py.

@@ -28,8 +28,10 @@ from refbank.deployment.topology import (
     list_uniform_nodes,
     parse_address,
 )
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import read_config_file
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
+from refbank.server.config import read_node_config
 
 DEFAULT_NODE_COUNT = 3
 
@@ -42,7 +44,8 @@ TlsOption = Annotated[bool, typer.Option("--tls", help="Use HTTPS on loopback to
 
 def _print_cluster(directory: ClusterDirectory, as_json: bool) -> None:
     description, config_path = directory.read_description(), directory.client_config_path
-    status_page = f"{description.members[0].url}/"
+    # The page's password is the administrator's token, which no scoring-only node may receive.
+    status_page = next(f"{m.url}/" for m in description.members if not m.is_scoring_only)
     if as_json:
         print_json(
             {
@@ -71,18 +74,41 @@ def _attach_nodes(directory: ClusterDirectory) -> list[NodeProcess]:
     return nodes
 
 
+def _select_members(nodes: Sequence[NodeProcess]) -> list[NodeProcess]:
+    """Omit the nodes that the newest stored catalog lacks, as after `recover --lost`."""
+    directories = [
+        read_node_config(n.config_path).data_directory for n in nodes if n.config_path.exists()
+    ]
+    catalogs = [Catalog(directory / CATALOG_FILE_NAME, ()) for directory in directories]
+    newest = max(catalogs, key=lambda catalog: catalog.position, default=None)
+    selected = []
+    for node in nodes:
+        if newest and newest.has_members_record and node.member.node_id not in newest.members:
+            typer.echo(
+                f"Note: {node.member.node_id} is not started, because it is no longer a member; "
+                "run `refbank cluster remove-node` or `replace-node` for it.",
+                err=True,
+            )
+        else:
+            selected.append(node)
+    return selected
+
+
 def _start_nodes(nodes: Sequence[NodeProcess]) -> None:
-    """Start the nodes that are down. If one fails, stop those that this call started."""
-    with create_progress() as progress, contextlib.ExitStack() as rollback:
+    """Start the nodes that are down. If one fails, the others keep running."""
+    with create_progress() as progress:
         task = progress.add_task("Compiling kernels", total=None)
         warm_kernel_cache()
         progress.update(task, description="Starting nodes")
         for node in nodes:
             if not node.is_running:
                 node.start()
-                rollback.callback(node.kill)
-        wait_until_ready(nodes)
-        rollback.pop_all()
+        try:
+            wait_until_ready(nodes)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"{error}\nThe other nodes keep running; `refbank cluster down` stops them."
+            ) from error
 
 
 @application.command("up")
@@ -127,7 +153,7 @@ def start_cluster(
                     f"the cluster in {directory} has {option}={existing}, not {requested}; omit "
                     "the option or choose another --directory"
                 )
-        _start_nodes(_attach_nodes(cluster))
+        _start_nodes(_select_members(_attach_nodes(cluster)))
     _print_cluster(cluster, as_json)
 
 
@@ -187,6 +213,7 @@ def renew_certificates(
 ) -> None:
     """Extend node.crt in every bundle. Keys, tokens and the stations' files stay valid."""
     cluster = ClusterDirectory(directory)
+    cluster.check_bundles()
     expiry_times = {
         member.node_id: cluster.renew_certificate(member.node_id, timedelta(days)).timestamp()
         for member in cluster.read_description().members

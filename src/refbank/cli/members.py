@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-import itertools
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
@@ -12,33 +10,28 @@ from urllib.parse import urlsplit
 import msgspec
 import typer
 
-from refbank.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption, open_client
+from refbank.cli.member_editor import MemberEditor, open_member_editor
+from refbank.cli.options import (
+    DEFAULT_DIRECTORY,
+    DirectoryConfigOption,
+    DirectoryOption,
+    JsonOption,
+)
 from refbank.cli.output import create_progress, print_fields, print_json
 from refbank.deployment.cluster_directory import ClusterDirectory
-from refbank.deployment.ports import PortReservations
-from refbank.deployment.processes import NodeProcess, wait_until_ready, warm_kernel_cache
+from refbank.deployment.member_changes import Addition
 from refbank.deployment.topology import (
-    DEFAULT_PORT,
-    NodeSpec,
-    check_members,
-    check_sqlite_hosts,
-    create_member,
     get_host,
     is_loopback_host,
     parse_address,
 )
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.errors import InvalidInputError
 from refbank.protocol.layout_rules import (
     MIN_REDUNDANT_NODE_COUNT,
-    check_member_names,
     count_group_nodes,
 )
-from refbank.protocol.limits import MAX_VOTER_COUNT
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
-
-# Before a removal, the remaining nodes fetch the blobs that they lack.
-_REMOVAL_TIMEOUT_SECONDS = 600.0
 
 application = typer.Typer()
 
@@ -48,79 +41,9 @@ NewNodeIdOption = Annotated[
 ]
 
 
-def open_cluster(directory: Path) -> ClusterDirectory:
-    cluster = ClusterDirectory(directory)
-    if any(member.is_spare for member in cluster.read_description().members):
-        with open_client(cluster.client_config_path) as client:
-            cluster.update_roles([node.member for node in client.get_status().nodes])
-    return cluster
-
-
-def _get_member(cluster: ClusterDirectory, node_id: str) -> Member:
-    for member in cluster.read_description().members:
-        if member.node_id == node_id:
-            return member
-    raise NotFoundError(f"the cluster in {cluster.path} has no node_id={node_id!r}")
-
-
-def _plan_member(
-    cluster: ClusterDirectory, spec: NodeSpec, replaced: Member | None = None
-) -> Member:
-    """Return the member for `spec`, or raise before anything has changed."""
-    description = cluster.read_description()
-    others = [member for member in description.members if member != replaced]
-    node_ids = (f"node-{index}" for index in itertools.count())
-    with contextlib.closing(PortReservations()) as ports:
-        member = create_member(
-            spec,
-            next(name for name in node_ids if not cluster.get_bundle_directory(name).exists()),
-            ports.choose_port() if is_loopback_host(spec.host) else DEFAULT_PORT,
-            metadata=description.metadata,
-            tls=description.members[0].url.startswith("https:"),
-            voting=spec.storage and sum(other.voting for other in others) < MAX_VOTER_COUNT,
-        )
-    check_members([*others, member])
-    check_member_names(member, others)
-    cluster.keys.check_new_member(member)
-    if (bundle_directory := cluster.get_bundle_directory(member.node_id)).exists():
-        raise ConflictError(f"{bundle_directory} exists; choose another --node-id")
-    if len({is_loopback_host(get_host(m)) for m in [*others, member]}) > 1:
-        raise InvalidInputError(
-            f"host={spec.host!r}: either all nodes of a cluster listen on loopback, or none does"
-        )
-    check_sqlite_hosts([*others, member], description.metadata)
-    return member
-
-
-def _unregister_member(cluster: ClusterDirectory, member: Member, *, is_replaced: bool) -> None:
-    """Remove `member` from the running cluster, and stop it if it runs from this directory."""
-    with open_client(cluster.client_config_path) as client, create_progress() as progress:
-        progress.add_task(f"Removing {member.node_id}", total=None)
-        client.remove_member(
-            member.node_id, is_replaced=is_replaced, timeout_seconds=_REMOVAL_TIMEOUT_SECONDS
-        )
-    node = NodeProcess(cluster, member)
-    node.attach()
-    node.request_stop()
-    node.wait_until_stopped()
-
-
-def _add_member(
-    cluster: ClusterDirectory, member: Member, replaced: Member | None, as_json: bool
-) -> None:
-    with open_client(cluster.client_config_path) as client:
-        client.add_member(member)
-    if replaced is not None:
-        cluster.remove_member(replaced.node_id)
-    bundle_directory = cluster.add_node_bundle(member)
-    cluster.update_client_endpoints()
-    if is_local := is_loopback_host(get_host(member)):
-        with create_progress() as progress:
-            progress.add_task(f"Waiting for {member.node_id} to catch up", total=None)
-            warm_kernel_cache()
-            node = NodeProcess(cluster, member)
-            node.start()
-            wait_until_ready([node])
+def _print_addition(cluster: ClusterDirectory, member: Member, as_json: bool) -> None:
+    bundle_directory = cluster.get_bundle_directory(member.node_id)
+    is_local = is_loopback_host(get_host(member))
     if as_json:
         print_json({"member": member, "bundle": str(bundle_directory), "is_started": is_local})
     elif is_local:
@@ -148,6 +71,7 @@ def add_node(
         bool | None,
         typer.Option(help="Vote in the metadata store.", show_default="the first 7 storage nodes"),
     ] = None,
+    config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add a node to a running cluster, and write its bundle."""
@@ -160,16 +84,19 @@ def add_node(
         scoring=scoring,
         voting=voting,
     )
-    cluster = open_cluster(directory)
-    member = _plan_member(cluster, spec)
-    sizes = count_group_nodes(cluster.read_description().members)
-    if member.group is not None and member.group not in sizes and not new_group:
-        raise InvalidInputError(
-            f"group={group!r} does not exist, and a group of one node cannot survive a failure; "
-            f"choose a --group of {sorted(sizes)}, or pass --new-group and add "
-            f"{MIN_REDUNDANT_NODE_COUNT} nodes to it"
-        )
-    _add_member(cluster, member, None, as_json)
+    arguments = msgspec.json.encode(spec).decode()
+    with open_member_editor(directory, config) as editor:
+        addition = editor.find_pending_addition(arguments)
+        member = addition.member if addition else editor.plan_member(spec)
+        sizes = count_group_nodes([other for other in editor.members.values() if other != member])
+        if member.group is not None and member.group not in sizes and not new_group:
+            raise InvalidInputError(
+                f"group={group!r} does not exist, and a group of one node cannot survive a "
+                f"failure; choose a --group of {sorted(sizes)}, or pass --new-group and add "
+                f"{MIN_REDUNDANT_NODE_COUNT} nodes to it"
+            )
+        editor.add_member(Addition(arguments=arguments, member=member))
+    _print_addition(editor.cluster, member, as_json)
     missing_count = MIN_REDUNDANT_NODE_COUNT - sizes[group] - 1
     if member.group is not None and missing_count > 0 and not as_json:
         print(f"Group {group} cannot survive a failure until you add {missing_count} more.")
@@ -179,17 +106,35 @@ def add_node(
 def remove_node(
     node_id: NodeIdArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
+    config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Remove a running or dead node, once the others hold its data. Its files stay."""
-    cluster = open_cluster(directory)
-    _unregister_member(cluster, _get_member(cluster, node_id), is_replaced=False)
-    cluster.remove_member(node_id)
-    cluster.update_client_endpoints()
+    with open_member_editor(directory, config) as editor:
+        editor.remove_member(node_id)
     if as_json:
         print_json({"removed_node_id": node_id})
     else:
         print(f"Removed {node_id}.")
+
+
+def _plan_replacement(
+    editor: MemberEditor, node_id: str, address: str | None, new_node_id: str | None
+) -> Addition:
+    arguments = msgspec.json.encode((node_id, address, new_node_id)).decode()
+    if addition := editor.find_pending_addition(arguments):
+        return addition
+    old = editor.get_member(node_id)
+    spec = msgspec.structs.replace(
+        parse_address(address or urlsplit(old.url).netloc),
+        node_id=new_node_id,
+        site=old.site,
+        storage=old.group is not None,
+        scoring=old.scoring,
+        voting=old.voting,
+        **({"group": old.group} if old.group else {}),
+    )
+    return Addition(arguments=arguments, member=editor.plan_member(spec, old), replaced=old)
 
 
 @application.command("replace-node")
@@ -200,23 +145,15 @@ def replace_node(
     ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     new_node_id: NewNodeIdOption = None,
+    config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Remove a node, and add a new one with the same roles, site and group."""
-    cluster = open_cluster(directory)
-    old = _get_member(cluster, node_id)
-    spec = msgspec.structs.replace(
-        parse_address(address or urlsplit(old.url).netloc),
-        node_id=new_node_id,
-        site=old.site,
-        storage=old.group is not None,
-        scoring=old.scoring,
-        voting=old.voting,
-        **({"group": old.group} if old.group else {}),
-    )
-    member = _plan_member(cluster, spec, old)
-    _unregister_member(cluster, old, is_replaced=True)
-    _add_member(cluster, member, old, as_json)
+    with open_member_editor(directory, config) as editor:
+        if (member := editor.find_completed_replacement(node_id)) is None:
+            editor.add_member(addition := _plan_replacement(editor, node_id, address, new_node_id))
+            member = addition.member
+    _print_addition(editor.cluster, member, as_json)
 
 
 @application.command("recover")

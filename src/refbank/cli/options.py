@@ -17,6 +17,16 @@ ConfigOption = Annotated[
     Path,
     typer.Option("--config", "-c", envvar="REFBANK_CONFIG", help="Client configuration file."),
 ]
+DirectoryConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        "-c",
+        envvar="REFBANK_CONFIG",
+        help="An administrator's client configuration file.",
+        show_default="client.toml in the directory",
+    ),
+]
 DirectoryOption = Annotated[
     Path, typer.Option("--directory", "-d", help="Directory that defines the cluster.")
 ]

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import sys
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -30,12 +30,11 @@ from refbank.cli.backup import (
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time
-from refbank.client.restore import RestoreClient
+from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.connection import Connection
 from refbank.protocol.credentials import create_unlisted_credential, read_claims, read_public_key
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import Credential, Tombstone
@@ -73,17 +72,8 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
         await gather_or_cancel(upload_remaining() for _ in range(_CONCURRENT_UPLOAD_COUNT))
 
 
-@contextlib.asynccontextmanager
-async def _open_restore_client(config: ClientConfig) -> AsyncIterator[RestoreClient]:
-    connection = Connection(config.endpoints, config.token, config.ca_certificate)
-    try:
-        yield RestoreClient(connection)
-    finally:
-        await connection.close()
-
-
 async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
-    async with _open_restore_client(config) as restore:
+    async with open_restore_client(config) as restore:
         for public_key in index.receipt_keys:
             await restore.restore_receipt_key(public_key)
         await restore.record_ancestors(index.list_lineage())
@@ -97,7 +87,7 @@ async def _restore_entries(
     credentials: Sequence[Credential],
     tombstones: Sequence[Tombstone],
 ) -> None:
-    async with _open_restore_client(config) as restore:
+    async with open_restore_client(config) as restore:
         await restore.begin_restore()
         for credential in credentials:
             await restore.restore_credential(credential)

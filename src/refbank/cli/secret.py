@@ -7,14 +7,18 @@ from typing import Annotated
 import typer
 
 from refbank import Client
-from refbank.cli.members import open_cluster
-from refbank.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption, open_client
+from refbank.cli.member_editor import select_admin_config
+from refbank.cli.options import (
+    DEFAULT_DIRECTORY,
+    DirectoryConfigOption,
+    DirectoryOption,
+    JsonOption,
+    open_client,
+)
 from refbank.cli.output import print_json
 from refbank.deployment.cluster_directory import ClusterDirectory
-from refbank.deployment.cluster_keys import outlives_shared_secret
 from refbank.errors import AuthenticationError, ConflictError, UnavailableError
 from refbank.protocol.credentials import create_credential, sign_token
-from refbank.protocol.messages import Credential
 
 _CHECK_TIMEOUT_SECONDS = 10.0
 _COPY_ADVICE = (
@@ -41,24 +45,18 @@ def _check_new_key_is_accepted(cluster: ClusterDirectory) -> None:
         raise ConflictError(f"the rotation cannot finish: {'; '.join(failures)}. {_COPY_ADVICE}")
 
 
-def _begin_rotation(cluster: ClusterDirectory) -> list[Credential]:
-    """Return the credentials that end with the shared secret."""
-    with open_client(cluster.client_config_path) as client:
-        issued = client.list_credentials()
-    cluster.keys.begin_rotation(issued)
-    return [c for c in issued if not (c.revoked or outlives_shared_secret(c))]
-
-
 @application.command("rotate-secret")
 def rotate_secret(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     finish: Annotated[
         bool, typer.Option("--finish", help="The second step: stop accepting the old secret.")
     ] = False,
+    config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Replace the secret of release 0.2.0 with one that no scoring-only node gets."""
-    cluster, ending = open_cluster(directory), []
+    cluster = ClusterDirectory(directory)
+    config = select_admin_config(cluster, config)
     state = cluster.keys.get_state()
     if state == "shared" and finish:
         raise ConflictError("no rotation has begun; run the command without --finish first")
@@ -67,13 +65,16 @@ def rotate_secret(
             f"no scoring-only node has the secret of the cluster in {directory}; to replace a "
             "storage node's secret, restore a backup into a new cluster"
         )
+    cluster.check_bundles()
     if state == "shared":
-        ending = _begin_rotation(cluster)
+        with open_client(config) as client:
+            cluster.keys.begin_rotation(client.list_credentials())
     elif state == "rotating" and finish:
         _check_new_key_is_accepted(cluster)
         cluster.renew_admin_token()
         cluster.keys.finish_rotation()
     cluster.rewrite_secret_files()
+    ending = [] if finish else cluster.keys.read_ending_credentials()
     if as_json:
         print_json({"state": cluster.keys.get_state(), "ending_credentials": ending})
         return

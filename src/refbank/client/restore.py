@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
+from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
@@ -73,3 +74,12 @@ class RestoreClient:
     async def restore_head(self, part_type: str, digest: str) -> None:
         path = format_path(part_type, "restore", "head", validate_digest(digest))
         await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS)
+
+
+@contextlib.asynccontextmanager
+async def open_restore_client(config: ClientConfig) -> AsyncIterator[RestoreClient]:
+    connection = Connection(config.endpoints, config.token, config.ca_certificate)
+    try:
+        yield RestoreClient(connection)
+    finally:
+        await connection.close()

@@ -94,6 +94,15 @@ def create_authority() -> KeyPair:
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
+def is_matching_pair(pair: KeyPair) -> bool:
+    """Return whether `pair.private_key` is the key of `pair.certificate`."""
+    try:
+        key = serialization.load_pem_private_key(pair.private_key, password=None)
+        return x509.load_pem_x509_certificate(pair.certificate).public_key() == key.public_key()
+    except (ValueError, TypeError):
+        return False
+
+
 def _sign_node_certificate(
     authority: KeyPair,
     subject: x509.Name,

@@ -3,13 +3,16 @@
 cluster.toml            the metadata store and the members that have a bundle
 client.toml, ca.crt     the first administrator's client configuration
 authority/              the authority's private key and the cluster secret
+member-changes          the removed nodes, and an addition that is not complete
 nodes/<node_id>/        a bundle: all that one node needs, with relative paths
 metadata.sqlite, logs/  used only by nodes that run in this directory
 """
 
 from __future__ import annotations
 
+import contextlib
 import secrets
+import shutil
 from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -21,19 +24,20 @@ from refbank.deployment.certificates import (
     NODE_LIFETIME,
     KeyPair,
     create_authority,
+    is_matching_pair,
     issue_node_certificate,
     renew_node_certificate,
 )
 from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
-from refbank.errors import ConflictError, NotFoundError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import FormatHeader, check_format_version
-from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import create_credential, sign_token
+from refbank.protocol.config_files import ClientConfig, read_config_file, read_text_file
+from refbank.protocol.credentials import create_credential, read_public_key, sign_token
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
-from refbank.system.files import create_directory, write_file_atomically
+from refbank.system.files import create_directory, replace_file, write_file_atomically
 
 CLUSTER_FORMAT_VERSION = 1
 _ENTRY_NAMES = ("cluster.toml", "client.toml", "ca.crt", "authority", "nodes", "metadata.sqlite")
@@ -100,11 +104,16 @@ class ClusterDirectory:
     def create_cluster(self, members: Sequence[Member], metadata: MetadataKind) -> None:
         """Write a new cluster's keys, bundles and client configuration; overwrite nothing."""
         check_members(members)
-        for name in _ENTRY_NAMES:
-            if (self.path / name).exists():
-                raise ConflictError(
-                    f"{self.path / name} exists; a new cluster needs a directory without one"
-                )
+        # It becomes cluster.toml last. Until then, all other entries are from an interrupted call.
+        draft_path = self.path / "cluster.toml.incomplete"
+        is_interrupted = draft_path.exists() and not self.has_cluster
+        for path in filter(Path.exists, (self.path / name for name in _ENTRY_NAMES)):
+            if not is_interrupted:
+                raise ConflictError(f"{path} exists; a new cluster needs a directory without one")
+            if path.is_dir():
+                shutil.rmtree(path)
+        create_directory(self.path)
+        write_file_atomically(draft_path, b"")
         authority = create_authority()
         self.keys.create_secret()
         write_file_atomically(self._authority_key_path, authority.private_key)
@@ -125,18 +134,45 @@ class ClusterDirectory:
             ca_certificate=Path(self.ca_certificate_path.name),
         )
         write_config_file(self.client_config_path, client_config)
-        write_config_file(self._description_path, description)
+        write_config_file(draft_path, description)
+        replace_file(draft_path, self._description_path)
 
-    def add_node_bundle(self, member: Member) -> Path:
+    def owns_client_config(self, path: Path) -> bool:
+        """Return whether the client configuration names a member, or has this cluster's key."""
+        config = read_config_file(path, ClientConfig)
+        urls = {member.url for member in self.read_description().members}
+        if any(url.rstrip("/") in urls for url in config.endpoints):
+            return True
+        with contextlib.suppress(FileNotFoundError):  # authority/ may be kept offline.
+            return read_public_key(config.token) == self.keys.read_signing_key().public_key
+        return False
+
+    def check_new_member(self, member: Member) -> None:
+        """Raise unless the keys for the bundle of `member` are readable and valid."""
+        self._read_authority()
+        self.keys.check_new_member(member)
+        self.keys.encode_secret_file(member)
+
+    def check_bundles(self) -> None:
+        """Raise unless every member's bundle is in this directory."""
+        for member in self.read_description().members:
+            if not (directory := self.get_bundle_directory(member.node_id)).is_dir():
+                raise NotFoundError(
+                    f"{directory} does not exist; copy the bundle of node_id={member.node_id!r} "
+                    "back there, without its data directory"
+                )
+
+    def add_node_bundle(self, member: Member, *, is_planned: bool = False) -> Path:
         """Write the bundle of a node that joins later, and return its directory.
 
         The bundle has no bootstrap marker. The caller registers the node with `add_member`.
+        `is_planned` means that existing files of the bundle are from an interrupted call.
         """
         description = self.read_description()
         members = [*description.members, member]
         check_members(members)
         bundle_directory = self.get_bundle_directory(member.node_id)
-        if bundle_directory.exists():
+        if bundle_directory.exists() and not is_planned:
             raise ConflictError(f"{bundle_directory} exists; choose another node_id")
         self._write_bundle(member, msgspec.structs.replace(description, members=tuple(members)))
         self._write_members(members)
@@ -152,21 +188,29 @@ class ClusterDirectory:
         """Record the roles that the running cluster has assigned to spares."""
         description, current = self.read_description(), {m.node_id: m for m in current_members}
         members = [current.get(member.node_id, member) for member in description.members]
-        self._write_members(members)
+        if tuple(members) != description.members:
+            self._write_members(members)
+
+    def _update_client_config(self, **changes: object) -> None:
+        path, endpoints = (
+            self.client_config_path,
+            _list_admin_endpoints(self.read_description().members),
+        )
+        config: dict[str, Any] = {"ca_certificate": self.ca_certificate_path.name}
+        if path.exists():
+            config = read_config_file(path, dict[str, Any])
+        write_config_file(path, {**config, "endpoints": endpoints, **changes})
 
     def update_client_endpoints(self) -> None:
         """Make the administrator's client configuration list the current members."""
-        config = msgspec.toml.decode(self.client_config_path.read_bytes())
-        endpoints = _list_admin_endpoints(self.read_description().members)
-        write_config_file(self.client_config_path, {**config, "endpoints": endpoints})
+        if self.client_config_path.exists():  # It may have been deleted with its revoked token.
+            self._update_client_config()
 
     def _sign_admin_token(self) -> str:
         return sign_token(self.keys.read_signing_key(), create_credential("admin", "admin"))
 
     def renew_admin_token(self) -> None:
-        self.update_client_endpoints()
-        config = msgspec.toml.decode(self.client_config_path.read_bytes())
-        write_config_file(self.client_config_path, {**config, "token": self._sign_admin_token()})
+        self._update_client_config(token=self._sign_admin_token())
 
     def rewrite_secret_files(self) -> None:
         """Bring the secret file in each member's bundle up to date with `keys`."""
@@ -179,7 +223,7 @@ class ClusterDirectory:
     def update_node_config(self, node_id: str, overrides: Mapping[str, object]) -> None:
         """Set fields of a node's configuration; None restores a field's default."""
         path = self.get_config_path(node_id)
-        write_config_file(path, {**msgspec.toml.decode(path.read_bytes()), **overrides})
+        write_config_file(path, {**read_config_file(path, dict[str, Any]), **overrides})
         read_node_config(path)
 
     def renew_certificate(self, node_id: str, lifetime: timedelta = NODE_LIFETIME) -> datetime:
@@ -188,7 +232,13 @@ class ClusterDirectory:
         return renew_node_certificate(self._read_authority(), path, lifetime)
 
     def _read_authority(self) -> KeyPair:
-        return KeyPair(self.ca_certificate_path.read_bytes(), self._authority_key_path.read_bytes())
+        certificate_path, key_path = self.ca_certificate_path, self._authority_key_path
+        pair = KeyPair(read_text_file(certificate_path).encode(), read_text_file(key_path).encode())
+        if not is_matching_pair(pair):
+            raise InvalidInputError(
+                f"{key_path} is not the key of the certificate {certificate_path}"
+            )
+        return pair
 
     def _write_members(self, members: Sequence[Member]) -> None:
         description = msgspec.structs.replace(self.read_description(), members=tuple(members))

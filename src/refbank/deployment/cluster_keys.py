@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -20,7 +20,12 @@ from refbank.server.keyring import (
     derive_upgraded_cluster_id,
     read_node_secrets,
 )
-from refbank.system.files import create_directory, write_file_atomically
+from refbank.system.files import (
+    create_directory,
+    read_checked_file,
+    write_checked_file,
+    write_file_atomically,
+)
 
 # "shared": every node has the secret, as in release 0.2.0. "rotating": that one and a new one are
 # both valid. "private": only the secret of the storage nodes is.
@@ -41,6 +46,7 @@ class ClusterKeys:
 
     def __init__(self, directory: Path) -> None:
         self._secret_path, self._keys_path = directory / "cluster.secret", directory / "keys.json"
+        self._ending_path = directory / "ending-credentials"
 
     def _read_secrets(self) -> NodeSecrets:
         return read_node_secrets(self._keys_path if self._keys_path.exists() else self._secret_path)
@@ -68,7 +74,7 @@ class ClusterKeys:
             )
         )
 
-    def begin_rotation(self, issued: Iterable[Credential]) -> None:
+    def begin_rotation(self, issued: Sequence[Credential]) -> None:
         """Create the new secret, and record the tokens of `issued` that stay valid."""
         stored = self._read_secrets()
         assert self.get_state() == "shared" and stored.shared_secret
@@ -77,6 +83,8 @@ class ClusterKeys:
             for credential in issued
             if outlives_shared_secret(credential) and not credential.revoked
         ]
+        ending = [c for c in issued if not (c.revoked or outlives_shared_secret(c))]
+        write_checked_file(self._ending_path, msgspec.json.encode(ending))
         self._write_secrets(
             msgspec.structs.replace(
                 stored,
@@ -84,6 +92,11 @@ class ClusterKeys:
                 carried_token_digests=frozenset(map(credentials.compute_token_digest, tokens)),
             )
         )
+
+    def read_ending_credentials(self) -> list[Credential]:
+        """Return those from before `begin_rotation` whose tokens end with the shared secret."""
+        content = read_checked_file(self._ending_path) or b"[]"
+        return msgspec.json.decode(content, type=list[Credential])
 
     def finish_rotation(self) -> None:
         self._write_secrets(msgspec.structs.replace(self._read_secrets(), shared_secret=None))

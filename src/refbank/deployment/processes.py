@@ -8,6 +8,7 @@ import functools
 import os
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -21,7 +22,8 @@ import msgspec
 import psutil
 
 from refbank.deployment.cluster_directory import ClusterDirectory
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.deployment.topology import list_addresses
+from refbank.errors import ConflictError, NotFoundError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.node_tokens import Audience
 from refbank.server.config import read_node_config
@@ -75,6 +77,27 @@ def _wait_until_exited(processes: Sequence[psutil.Process]) -> bool:
     return True
 
 
+def check_etcd_program(member: Member, program: str = "etcd", path: str | None = None) -> None:
+    if member.etcd_peer_url and not shutil.which(program, path=path):
+        raise NotFoundError(
+            f"etcd_program={program!r} is not on PATH; install etcd, or use the sqlite metadata "
+            "store"
+        )
+
+
+def check_unused_ports(member: Member, replaced: Member | None) -> None:
+    """Refuse a loopback `member` if a process other than `replaced` listens on one of its ports."""
+    for address in set(list_addresses(member)).difference(
+        list_addresses(replaced) if replaced else ()
+    ):
+        parts = urlsplit(f"//{address}")
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((parts.hostname, parts.port or 0), 2.0),
+        ):
+            raise ConflictError(f"address={address!r} is in use; choose another port")
+
+
 class NodeProcess:
     """One node. It leads a process group, which holds its etcd member and merge workers."""
 
@@ -114,13 +137,7 @@ class NodeProcess:
             read_node_config(self.config_path),
             {**os.environ, **(environment or {})},
         )
-        if self.member.etcd_peer_url and not shutil.which(
-            config.etcd_program, path=variables.get("PATH")
-        ):
-            raise NotFoundError(
-                f"etcd_program={config.etcd_program!r} is not on PATH; install etcd, or use the "
-                "sqlite metadata store"
-            )
+        check_etcd_program(self.member, config.etcd_program, variables.get("PATH"))
         create_directory(self.log_path.parent)
         with open(self.log_path, "ab", opener=functools.partial(os.open, mode=0o600)) as log_file:
             self._process = psutil.Popen(

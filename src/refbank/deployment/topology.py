@@ -64,6 +64,12 @@ def get_host(member: Member) -> str:
     return urlsplit(member.url).hostname or ""
 
 
+def list_addresses(member: Member) -> list[str]:
+    """Return each HOST:PORT on which the node listens."""
+    urls = (member.url, member.etcd_client_url, member.etcd_peer_url)
+    return [urlsplit(url).netloc for url in urls if url]
+
+
 def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
     try:
         return ipaddress.ip_address(host)
@@ -146,10 +152,9 @@ def create_members(
 
 def check_members(members: Sequence[Member]) -> None:
     """Refuse a member list with which no cluster could work."""
-    urls = [url for m in members for url in (m.url, m.etcd_client_url, m.etcd_peer_url) if url]
     for parameter, values in (
         ("node_id", [member.node_id for member in members]),
-        ("address", [urlsplit(url).netloc for url in urls]),
+        ("address", [address for member in members for address in list_addresses(member)]),
     ):
         for value, count in Counter(values).items():
             if count > 1:

@@ -27,7 +27,15 @@ from refbank.protocol.packs import PackSummary
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.stations import ReceivedReport, StationReport
-from refbank.server.api import administration, contributions, part_types, scores, stations, versions
+from refbank.server.api import (
+    administration,
+    contributions,
+    part_types,
+    restore,
+    scores,
+    stations,
+    versions,
+)
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
@@ -312,7 +320,9 @@ OPERATIONS = {
         "Put orphans back into the ledger, with their receipts.", list[Orphan], OrphanRequest
     ),
     "discard_orphans": Operation("Delete orphans for good.", list[Orphan], OrphanRequest),
-    "begin_restore": Operation("Begin a restore; return the lowest new version number.", int),
+    "begin_restore": Operation(
+        "Begin a restore; return the lowest new version number.", int, query=restore.NumberingQuery
+    ),
     "restore_credential": Operation(
         "Record a credential from a backup.", messages.Credential, messages.Credential
     ),

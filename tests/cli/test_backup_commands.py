@@ -1,14 +1,20 @@
 import errno
+import functools
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
+from refbank import Station
 from refbank.banks.backup import open_backup_blobs, read_backup_index
 from refbank.banks.store import read_ledger_chunk
 from refbank.cli import backup
-from refbank.errors import AuthenticationError
+from refbank.concurrency import run_coroutine
+from refbank.errors import AuthenticationError, NotFoundError
 from refbank.protocol.credentials import read_claims
+from refbank.server.cluster import keys
+from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 
 
@@ -55,6 +61,75 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
         for issued in (earlier, later):
             with pytest.raises(AuthenticationError, match="revoked"):
                 cluster.create_client(issued.token).list_credentials()
+
+
+def test_restore_numbers_above_a_backup_from_a_later_clock(cli, old_cluster, publish_part_type):
+    """The backup's version numbers are an hour ahead of the clocks of the restore."""
+    first_version = time.time_ns() // 10**6 + 3_600_000
+
+    async def set_first_version():
+        store = SqliteStore(Path("old/metadata.sqlite").absolute())
+        await store.transact(puts={keys.FIRST_VERSION: b"%d" % first_version})
+        await store.close()
+
+    run_coroutine(set_first_version())
+    client = old_cluster.create_client()
+    assert publish_part_type(client, "door").version >= first_version
+    cli.read_text("backup", "backup")
+    lost_version = max(publish_part_type(client, name, 2).version for name in ("door", "hood"))
+    old_cluster.close()
+    with LocalCluster("restored", 1) as cluster:
+        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+        client = cluster.create_client()
+        assert client.get_manifest("door").version > lost_version
+        assert publish_part_type(client, "hood").version > lost_version
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backup does not show the IDs of later vectors"
+)
+def test_restore_gives_no_lost_vector_id_to_another_row(cli, old_cluster, publish_part_type):
+    client = old_cluster.create_client()
+    publish_part_type(client, "door")
+    cli.read_text("backup", "backup")
+    publish_part_type(client, "door", 2)
+    lost_id = client.list_contributions("door")[-1].first_vector_id
+    old_cluster.close()
+    with LocalCluster("restored", 1) as cluster:
+        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+        publish_part_type(client := cluster.create_client(), "door", 3)
+        assert client.list_contributions("door")[-1].first_vector_id != lost_id
+
+
+@pytest.mark.parametrize("keeps_id", [True, False])
+def test_a_station_resends_to_a_lost_part_type_that_reused_a_name(
+    cli, old_cluster, create_rows, keeps_id
+):
+    client = old_cluster.create_client()
+    client.create_part_type("door", 16)
+    Station(client, "door", station_id="s0", state_directory="deleted").close()
+    client.delete_part_type("door")
+    cli.read_text("backup", "backup")
+    lost_id = client.create_part_type("door", 16).part_type_id
+    with Station(client, "door", station_id="s1", state_directory="lost") as station:
+        station.add_approved_patches(create_rows(100, 0))
+        (receipt,) = station.sync_contributions()
+    old_cluster.close()
+    with LocalCluster("restored", 1) as cluster:
+        client, options = cluster.create_client(), ("-c", cluster.client_config_path)
+        cli.read_text("restore", "backup", *options)
+        options += ("--part-type-id", lost_id) if keeps_id else ()
+        cli.read_text("part-type", "create", "door", "--dimension", 16, *options)
+        cluster_id = None if keeps_id else client.fetch_cluster_identity().cluster_id
+        open_station = functools.partial(Station, client, "door", adopt_cluster_id=cluster_id)
+        with open_station(station_id="s1", state_directory="lost") as station:
+            station.sync_contributions()
+        assert (
+            client.get_contribution("door", receipt.contribution_id).receipt.digest
+            == receipt.digest
+        )
+        with pytest.raises(NotFoundError, match="was deleted"):
+            open_station(station_id="s0", state_directory="deleted")
 
 
 def test_verify_reports_a_corrupt_copy_of_a_deleted_part_type(cli, old_cluster, publish_part_type):

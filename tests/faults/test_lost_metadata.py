@@ -1,6 +1,7 @@
 """Acknowledged data outlives the metadata store, on complete node processes."""
 
 import functools
+import itertools
 import json
 import os
 import shutil
@@ -16,6 +17,7 @@ import pytest
 from refbank import Client
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import read_all_copies
 from refbank.testing import LocalCluster, NodeSpec, waiting
 
@@ -34,8 +36,9 @@ def run_command(*arguments, expected_error=None):
     return None if expected_error else json.loads(result.stdout)
 
 
-def recover_cluster(cluster, index):
-    return run_command("cluster", "recover", "--yes", "-c", cluster.get_config_path(index))
+def recover_cluster(cluster, index, *arguments, **options):
+    config_path = cluster.get_config_path(index)
+    return run_command("cluster", "recover", "--yes", "-c", config_path, *arguments, **options)
 
 
 def create_vectors(seed):
@@ -217,6 +220,28 @@ def test_recovery_includes_the_tail_of_another_storage_group(open_cluster, tmp_p
             check_bank(client, [1, 2], receipt.part_type)
 
 
+@pytest.mark.parametrize("is_published", [False, True])
+def test_recovery_checks_the_blobs_of_another_storage_group(open_cluster, tmp_path, is_published):
+    nodes = [NodeSpec(voting=True), NodeSpec(voting=False, group="another")]
+    with open_cluster("etcd", nodes=nodes) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(1)
+        publish_vectors(client, 1)
+        wait_until_stored(cluster, [1], "a", 1)
+        (tmp_path / "no-merges").touch()
+        receipt = submit_vectors(client, 2)
+        (entry,) = read_all_copies(directory).entries["a"]
+        if is_published:
+            (tmp_path / "no-merges").unlink()
+            client.wait_until_published(receipt, **LIMIT)
+        cluster.kill_node(0)
+        (directory / "part-types" / "a" / "blobs" / entry.blob).unlink()
+        if is_published:
+            recover_cluster(cluster, 0, expected_error=f"no reachable node has blob {entry.blob}")
+        else:
+            report = recover_cluster(cluster, 0)
+            assert report["dropped_contribution_ids"] == [receipt.contribution_id]
+
+
 def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
     with open_cluster("sqlite") as cluster:
         client = cluster.create_client()
@@ -312,6 +337,41 @@ def test_returning_node_keeps_and_reports_what_the_cluster_lacks(open_cluster, t
         with pytest.raises(NotFoundError):
             client.get_contribution("a", lost[5].contribution_id)
         run_command("verify", "a", *options)
+
+
+def test_orphans_of_a_reused_name_return_with_any_number_of_withdrawals(open_cluster):
+    with open_cluster("etcd") as cluster:
+        client, options = cluster.create_client(), ["-c", cluster.client_config_path]
+        client.create_part_type("b", dimension=4)
+        client.delete_part_type("b")
+        kept = publish_vectors(client, 1)
+        wait_until_stored(cluster, range(3), "a", 1)
+        cluster.stop_node(0)
+        lost, discarded = (publish_vectors(client, seed, name="b") for seed in (2, 3))
+        lost_id = client.get_part_type("b", from_quorum=True).part_type_id
+        for receipt, index in itertools.product((kept, lost), range(130)):
+            rows = (index % 65, 65 + index // 65)
+            selection = RowSelection(contribution_id=receipt.contribution_id, row_indices=rows)
+            client.withdraw_rows(receipt.part_type, [selection], reason="defect", **LIMIT)
+        kill_nodes(cluster)
+        shutil.rmtree(cluster.get_data_directory(1))
+        recover_cluster(cluster, 0)
+        start_nodes(cluster)
+        wait_until_admitted(client := cluster.create_client())
+
+        run_command("orphans", "restore", "a", *options)
+        run_command("orphans", "discard", lost_id, discarded.contribution_id, "--yes", *options)
+        client.create_part_type("b", dimension=4, capacity=5000)
+        run_command("orphans", "restore", "b", *options, expected_error="has no orphans")
+        run_command("orphans", "restore", lost_id, *options)
+        assert client.list_orphans() == []
+        versions = {
+            "a": client.wait_until_retracted("a", kept.contribution_id, **LIMIT),
+            "b": client.wait_until_published(lost, **LIMIT),
+        }
+        for name, version in versions.items():
+            assert client.export_vector_ids(name, version).tolist() == list(range(67, 100))
+            run_command("verify", name, *options)
 
 
 def test_recovery_reads_an_etcd_whose_database_is_ahead_of_its_log(open_cluster, tmp_path):

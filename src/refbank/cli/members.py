@@ -195,7 +195,8 @@ def recover_metadata(
     )
     if report.incomplete_part_types:
         print(
-            "\nContributions and retractions that only those nodes held are missing, and cannot be "
-            f"listed. This can affect the part types {', '.join(report.incomplete_part_types)}."
+            "\nContributions, retractions and revocations that only those nodes held are missing, "
+            "and cannot be listed. So are those that a disk lost by going back to a snapshot. This "
+            f"can affect the part types {', '.join(report.incomplete_part_types)}."
         )
     print("\nStart this node and the other members. They catch up from it.")

@@ -72,6 +72,9 @@ def create_part_type(
     shard_count: Annotated[
         int | None, typer.Option(help="Number of shards.", show_default="from the capacity")
     ] = None,
+    part_type_id: Annotated[
+        str | None, typer.Option(help="Its ID, if a restore or a recovery has lost the part type.")
+    ] = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -84,6 +87,8 @@ def create_part_type(
             extractor_id=extractor_id,
             epsilon=epsilon,
             shard_count=shard_count,
+            is_restored=part_type_id is not None,
+            restored_id=part_type_id,
         )
     _print_part_type(part_type, as_json)
 

@@ -21,6 +21,8 @@ from refbank.banks.backup import (
     read_backup_index,
     undelete_entries,
 )
+from refbank.banks.store import read_manifest
+from refbank.banks.version_numbers import compute_unused_version
 from refbank.cli.backup import (
     BackupArgument,
     find_manifest,
@@ -35,8 +37,14 @@ from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import create_unlisted_credential, read_claims, read_public_key
+from refbank.protocol.credentials import (
+    create_unlisted_credential,
+    read_claims,
+    read_public_key,
+    validate_unlisted_id,
+)
 from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
 from refbank.storage.blobs import BlobStore
 
@@ -86,9 +94,10 @@ async def _restore_entries(
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
     tombstones: Sequence[Tombstone],
+    min_first_version: int,
 ) -> None:
     async with open_restore_client(config) as restore:
-        await restore.begin_restore()
+        await restore.begin_restore(min_first_version)
         for credential in credentials:
             await restore.restore_credential(credential)
         for tombstone in tombstones:
@@ -131,6 +140,25 @@ def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
     return msgspec.structs.replace(entry, version=head.version, digest=head.digest)
 
 
+def _read_heads(directory: Path, entries: Sequence[BackupEntry]) -> list[Manifest]:
+    return [
+        read_manifest(
+            open_backup_blobs(directory, e.part_type.name, e.part_type.part_type_id), e.digest
+        )
+        for e in entries
+        if e.digest is not None
+    ]
+
+
+def _compute_first_version(directory: Path, stored: BackupIndex, restored: BackupIndex) -> int:
+    """Return a number above every version that the backup or this machine's clock suggests."""
+    now = time.time()
+    versions = [e.version for e in stored.entries] + [t.next_version for t in stored.tombstones]
+    known = [(max(versions, default=0), stored.created_at)]
+    known += [(head.version, head.created_at) for head in _read_heads(directory, restored.entries)]
+    return max(compute_unused_version(version, known_at, now) for version, known_at in known)
+
+
 def _has_old_keys(index: BackupIndex, identity: ClusterIdentity, config: Path) -> bool:
     """Return whether the cluster provably accepts tokens of the backup's cluster or its ancestors.
 
@@ -158,7 +186,9 @@ def _select_credentials(
         )
     credentials = {credential.credential_id: credential for credential in index.credentials}
     for credential_id in revoked_ids:
-        credential = credentials.get(credential_id) or create_unlisted_credential(credential_id)
+        credential = credentials.get(credential_id) or create_unlisted_credential(
+            validate_unlisted_id(credential_id)
+        )
         credentials[credential_id] = msgspec.structs.replace(credential, revoked=True)
     own_id = read_claims(read_config_file(config, ClientConfig).token).credential_id
     if own_id in credentials and credentials[own_id].revoked:
@@ -190,7 +220,8 @@ def run_restore_command(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
-    index = undelete_entries(read_backup_index(directory), undelete or (), skip or ())
+    stored_index = read_backup_index(directory)
+    index = undelete_entries(stored_index, undelete or (), skip or ())
     with open_client(config) as client:
         identity = client.fetch_cluster_identity()
         if index.cluster and index.cluster.cluster_id == identity.cluster_id:
@@ -222,6 +253,7 @@ def run_restore_command(
                     list(remaining.values()),
                     credentials,
                     index.tombstones,
+                    _compute_first_version(directory, stored_index, index),
                 )
             )
         for entry in index.entries:  # No station resends before the next step.
@@ -232,8 +264,10 @@ def run_restore_command(
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
+    undeleted = _read_heads(directory, [e for e in index.entries if e not in stored_index.entries])
+    copied_at = min([index.created_at, *(head.created_at for head in undeleted)])
     print(
-        f"warning: the backup lacks the retractions after {format_time(index.created_at)}. Each "
+        f"warning: the backup lacks the retractions after {format_time(copied_at)}. Each "
         "station repeats those that it had seen; repeat any others now, also of contributions "
         "that have not been resent yet.",
         file=sys.stderr,

@@ -21,9 +21,10 @@ class RestoreClient:
     def __init__(self, connection: Connection) -> None:
         self._request = connection.request_json
 
-    async def begin_restore(self) -> int:
+    async def begin_restore(self, min_first_version: int = 1) -> int:
         """Return the number of each part type's first new version."""
-        return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS)
+        query = {"min_first_version": min_first_version}
+        return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS, query=query)
 
     async def record_ancestors(self, lineage: Sequence[Ancestor]) -> ClusterIdentity:
         """Complete the restore: the stations and scoring nodes of `lineage` adopt the cluster."""

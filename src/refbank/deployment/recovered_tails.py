@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,12 +13,14 @@ import msgspec
 from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution
+from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import Member, Tombstone
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import (
     ENTRY_COPIES_PATH,
+    MISSING_BLOBS_PATH,
     PART_TYPES_DIRECTORY_NAME,
     EntriesByPartType,
     NodeCopies,
@@ -27,11 +29,12 @@ from refbank.server.archive.entry_copies import (
     read_all_copies,
 )
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, decode_head, decode_tombstones
+from refbank.server.cluster.catalog import Catalog, decode_tombstones
 from refbank.server.cluster.peers import Peers
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_entry_time
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.metadata import Record
+from refbank.storage.packs import decode_digests
 
 
 def order_entries(old_entries: Sequence[Entry], copies: Iterable[Entry]) -> list[Entry]:
@@ -91,11 +94,36 @@ class TailRecovery:
         await archive.reset_history(self._catalog.heads.get(name))
         return archive
 
-    async def _fetch_published_blobs(self) -> None:
-        for name in self._archives.list_stored_names():
+    async def _find_missing_blobs(self, member: Member, name: str, digests: list[str]) -> list[str]:
+        if digests and member.node_id not in self._directories:
+            with contextlib.suppress(RefbankError):  # It is down, or runs release 0.4.0 or earlier.
+                path = MISSING_BLOBS_PATH.format(part_type=name)
+                body = await self._peers.call_peer(member, "POST", path, message=digests)
+                return msgspec.json.decode(body, type=list[str])
+        return digests
+
+    async def _check_other_group(self, archive: Archive, members: Sequence[Member]) -> None:
+        """Raise MissingBlobError unless a survivor has each permanent blob. They stay there."""
+        for _, batch in await asyncio.to_thread(
+            list, archive.store.history.iterate_permanent_blobs(0)
+        ):
+            for start in range(0, len(batch), PAGE_SIZE):
+                digests = decode_digests(batch[start : start + PAGE_SIZE])
+                for source in archive.fetcher.local_sources:
+                    digests = await asyncio.to_thread(source.find_missing, digests)
+                for member in members:
+                    digests = await self._find_missing_blobs(member, archive.name, digests)
+                await archive.fetcher.fetch_blobs(digests)  # from nodes that cannot list them
+
+    async def _fetch_published_blobs(self, by_node: Mapping[str, NodeCopies]) -> None:
+        for name in list(self._catalog.part_types):
             try:
                 archive = await self._open_archive(name)
-                await archive.fetch_permanent_blobs()
+                if archive.is_in_group:
+                    await archive.fetch_permanent_blobs()
+                else:
+                    survivors = [m for m in archive.list_group() if by_node[m.node_id].entries]
+                    await self._check_other_group(archive, survivors)
             except MissingBlobError as error:
                 raise UnavailableError(
                     f"no reachable node has blob {error.digest} of a published version of "
@@ -120,13 +148,10 @@ class TailRecovery:
         return bool(vectors.shape[1] == archive.part_type.dimension)
 
     async def _select_entries(
-        self, name: str, entries: Sequence[Entry], trusted: Collection[Entry]
+        self, name: str, entries: Sequence[Entry]
     ) -> tuple[list[Entry], list[Entry]]:
         """Split the unpublished `entries` into those that can be published, and the others."""
-        try:
-            archive = await self._open_archive(name)
-        except MissingBlobError:  # Another group is down. Its nodes will report their orphans.
-            return [e for e in entries if e in trusted], [e for e in entries if e not in trusted]
+        archive = await self._open_archive(name)
         history, kept_ids = archive.store.history, set()
         kept: list[Entry] = []
         dropped: list[Entry] = []
@@ -137,25 +162,19 @@ class TailRecovery:
                         history.get_contribution, entry.contribution_id
                     )
                 )
-            elif is_kept := entry in trusted or await self._has_vectors(archive, entry):
+            elif is_kept := await self._has_vectors(archive, entry):
                 kept_ids.add(entry.receipt.contribution_id)
             (kept if is_kept else dropped).append(entry)
         return kept, dropped
 
-    def _list_trusted(self, name: str, old_records: Mapping[str, Record]) -> set[Entry]:
-        """Another group has not necessarily lost disks, so its tail stays even if it is down."""
-        old_head, head = decode_head(old_records, name), self._catalog.heads.get(name)
-        is_current = (old_head and old_head.digest) == (head and head.digest)
-        if is_current and name not in self._archives.list_stored_names():
-            return set(Tail.decode(old_records, name).list_entries())
-        return set()
-
-    async def recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
-        """Also fetch every blob of this node's group."""
+    async def recover_tails(
+        self, old_records: Mapping[str, Record], *, may_have_old_disks: bool
+    ) -> RecoveredTails:
+        """Also fetch every blob of this node's group, and check those of the other groups."""
         members = [member for member in self._catalog.list_members() if member.group is not None]
         replies = await asyncio.gather(*map(self._read_copies, members))
         by_node = {member.node_id: reply for member, reply in zip(members, replies, strict=True)}
-        await self._fetch_published_blobs()
+        await self._fetch_published_blobs(by_node)
         # That step has copied the entries of versions which only this node's history had.
         own_copies = await self._read_copies(self._peers.member)
         result = RecoveredTails()
@@ -175,10 +194,9 @@ class TailRecovery:
             ]
             result.unread_node_ids.update(unread_ids)
             # They alone can have acknowledged an entry.
-            if is_majority(len(unread_ids), len(group)):
+            if may_have_old_disks or is_majority(len(unread_ids), len(group)):
                 result.incomplete_part_types.append(name)
             if entries:
-                trusted = self._list_trusted(name, old_records)
-                result.entries[name], dropped = await self._select_entries(name, entries, trusted)
+                result.entries[name], dropped = await self._select_entries(name, entries)
                 result.dropped += dropped
         return result

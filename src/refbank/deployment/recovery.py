@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from refbank.banks.version_numbers import compute_unused_version
 from refbank.deployment.offline_store import OfflineStore
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery, exclude_deleted_records
 from refbank.errors import (
@@ -25,6 +26,7 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
+from refbank.protocol.credentials import create_unlisted_credential
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Credential, Member
@@ -33,7 +35,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
+from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head, decode_position
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
@@ -55,13 +57,21 @@ from refbank.server.identity.label import (
 )
 from refbank.server.identity.poller import IdentityPoller, create_node_transport
 from refbank.server.identity.store import confine_store
+from refbank.server.keyring import derive_scorer_credential
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.server.rejoin.progress import Progress
 from refbank.server.rejoin.sqlite_check import list_data_directories
-from refbank.server.rejoin.state import StateFile
+from refbank.server.rejoin.state import STATE_FILE_NAME, StateFile
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.storage.metadata import Record
-from refbank.system.files import lock_directory
+from refbank.system.files import (
+    check_file_owner,
+    lock_directory,
+    read_checked_file,
+    write_checked_file,
+)
+
+_LOST_NODES_FILE_NAME = "lost-nodes"
 
 
 class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -76,7 +86,7 @@ class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
     dropped_contribution_ids: list[str]
     dropped_retraction_ids: list[str]
     unread_node_ids: list[str]  # storage nodes that are unreachable or empty, or keep no copies
-    incomplete_part_types: list[str]  # a majority of the group is unread: more may be missing
+    incomplete_part_types: list[str]  # most of the group's disks may be unread or old
 
 
 def _list_ids(entries: Iterable[Entry], *entry_types: type[Entry]) -> list[str]:
@@ -85,9 +95,10 @@ def _list_ids(entries: Iterable[Entry], *entry_types: type[Entry]) -> list[str]:
 
 class _Recovery:
     def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
-        self._config, self._transport = config, transport
+        self._config, self._transport, self._work_directory = config, transport, work_directory
         self._catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
-        self._identity = load_identity(config)
+        self._identity, self._keyring = load_identity(config), config.read_keyring()
+        self._revoked_ids = set(self._catalog.revoked_ids)  # of all catalogs, adopted or not
         self._node_state = NodeState(
             boot_id="recovery",
             node_id=config.node_id,
@@ -105,7 +116,10 @@ class _Recovery:
         self._directories = {config.node_id: config.data_directory}  # of stopped storage nodes
 
     async def _collect_catalogs(self) -> list[str]:
-        """Adopt the newest catalog of any running storage node; return those nodes' IDs."""
+        """Adopt the newest catalog of any running storage node; return those nodes' IDs.
+
+        Other nodes contribute only the revocations that a storage node has signed.
+        """
 
         async def request_catalog(member: Member) -> list[str]:
             try:
@@ -119,10 +133,15 @@ class _Recovery:
                 )
             except RefbankError:
                 return []
+            signed = Catalog(self._work_directory / CATALOG_FILE_NAME, (), self._keyring)
+            signed.apply_peer_update(reply.catalog)
+            self._revoked_ids |= signed.revoked_ids
+            if member.group is None:
+                return []
             self._catalog.apply_update(reply.catalog)
             return [member.node_id]
 
-        members = [member for member in self._catalog.list_members() if member.group is not None]
+        members = self._catalog.list_members()
         return list(itertools.chain(*await asyncio.gather(*map(request_catalog, members))))
 
     def _add_local_directories(self, locks: contextlib.ExitStack) -> None:
@@ -133,6 +152,7 @@ class _Recovery:
             if node_id != self._config.node_id and member and member.group and directory.is_dir():
                 locks.enter_context(lock_directory(directory, "node"))
                 self._directories[node_id] = directory
+                self._revoked_ids |= catalog.revoked_ids
                 self._catalog.apply_update(catalog.create_update((0, 0)))
 
     async def _check_own_cluster(self) -> None:
@@ -154,6 +174,11 @@ class _Recovery:
                     f"{format_cluster(report.identity)}; {FOREIGN_DISK_ADVICE}"
                 )
 
+    def _read_lost_ids(self) -> set[str]:
+        """Return the members that earlier runs dropped, so that a repeated run accepts them."""
+        content = read_checked_file(self._config.data_directory / _LOST_NODES_FILE_NAME)
+        return msgspec.json.decode(content or b"[]", type=set[str])
+
     async def _check_preconditions(
         self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
     ) -> None:
@@ -169,7 +194,8 @@ class _Recovery:
                 "node whose disk survived, or restore a backup"
             )
         for node_id in lost_node_ids:
-            if node_id not in self._catalog.members or node_id == self._config.node_id:
+            is_known = node_id in self._catalog.members or node_id in self._read_lost_ids()
+            if not is_known or node_id == self._config.node_id:
                 raise InvalidInputError(f"lost node_id={node_id!r} is not another member")
         if self._is_sqlite:
             return
@@ -187,6 +213,12 @@ class _Recovery:
             else "the cluster has a quorum; nodes with empty disks rejoin by themselves"
         )
 
+    def _may_have_old_disks(self, old_records: Mapping[str, Record]) -> bool:
+        """A disk from a snapshot looks current. Such disks are a possible cause of the failure,
+        unless a lost store or an outdated SQLite file explains it."""
+        is_outdated = self._is_sqlite and decode_position(old_records) < self._catalog.position
+        return bool(self._catalog.rollbacks) or (keys.MEMBERS in old_records and not is_outdated)
+
     async def _recover_tails(self, old_records: Mapping[str, Record]) -> RecoveredTails:
         coordinator = Coordinator(self._catalog, self._peers, None, store_has_quorum=False)
         directory = self._config.data_directory / PART_TYPES_DIRECTORY_NAME
@@ -196,20 +228,36 @@ class _Recovery:
         )
         try:
             recovery = TailRecovery(self._catalog, self._peers, archives, self._directories)
-            return await recovery.recover_tails(old_records)
+            return await recovery.recover_tails(
+                old_records, may_have_old_disks=self._may_have_old_disks(old_records)
+            )
         finally:
             heartbeats.cancel()
 
-    def _create_credential_values(self, old_records: Mapping[str, Record]) -> dict[str, bytes]:
-        """The catalog can have revocations that are newer than the old store."""
-        values = {}
-        for key, record in sorted(old_records.items(), key=lambda item: item[1].revision):
-            if key.startswith(keys.CREDENTIALS):
-                credential = msgspec.json.decode(record.value, type=Credential)
-                if credential.credential_id in self._catalog.revoked_ids:
-                    credential = msgspec.structs.replace(credential, revoked=True)
-                values[key] = msgspec.json.encode(credential)
-        return values
+    def _create_credential_values(
+        self, old_records: Mapping[str, Record], lost_node_ids: Collection[str]
+    ) -> dict[str, bytes]:
+        """Keep the revocations of every catalog, and revoke the lost scoring-only nodes."""
+        listed = [
+            msgspec.json.decode(record.value, type=Credential)
+            for key, record in sorted(old_records.items(), key=lambda item: item[1].revision)
+            if key.startswith(keys.CREDENTIALS)
+        ]
+        scorers = [
+            derive_scorer_credential(self._keyring.public_key, member.node_id)
+            for member in self._catalog.list_members()
+            if member.is_scoring_only
+            and member.node_id in lost_node_ids
+            and not self._keyring.has_shared_signing_key
+        ]
+        by_id = {credential.credential_id: credential for credential in listed + scorers}
+        revoked_ids = self._revoked_ids | self._catalog.revoked_ids
+        revoked_ids |= {credential.credential_id for credential in scorers}
+        for credential_id in sorted(revoked_ids):  # A backup has only the listed credentials.
+            credential = by_id.get(credential_id) or create_unlisted_credential(credential_id)
+            by_id[credential_id] = msgspec.structs.replace(credential, revoked=True)
+        values = {keys.CREDENTIALS + key: msgspec.json.encode(item) for key, item in by_id.items()}
+        return values | {keys.REVOCATIONS + key: b"true" for key in revoked_ids}
 
     def _create_catalog_values(
         self, epoch: int, lost_node_ids: Collection[str]
@@ -238,8 +286,13 @@ class _Recovery:
         self._catalog.apply_snapshot(old_records)
         old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
         tails = await self._recover_tails(old_records)
-        # Far fewer than one version is published per millisecond, so no lost one had this number.
-        next_versions = [head.next_version for head in self._catalog.heads.values()]
+        next_versions = [
+            max(
+                head.next_version,
+                compute_unused_version(head.version, head.published_at, time.time()),
+            )
+            for head in self._catalog.heads.values()
+        ]
         next_versions += [rollback.version + 1 for rollback in self._catalog.rollbacks.values()]
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
@@ -249,11 +302,15 @@ class _Recovery:
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},
             **{k: r.value for k, r in old_records.items() if k.startswith(keys.REVIEWS)},
-            **self._create_credential_values(old_records),
+            **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
         }
         result = await self._store.build_store(epoch, values)
 
+        write_checked_file(
+            self._config.data_directory / _LOST_NODES_FILE_NAME,
+            msgspec.json.encode({*self._read_lost_ids(), *lost_node_ids}),
+        )
         # After a crash from here on, the node stays stale until the recovery is repeated.
         state_file = StateFile(self._config.data_directory, self._config.node_id, has_marker=False)
         await state_file.update_state(progress=None, may_bootstrap=False)
@@ -287,6 +344,7 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
     config = apply_assigned_roles(config)
     if not config.member.is_voter:
         raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
+    check_file_owner(config.data_directory / STATE_FILE_NAME)
     check_own_disk(config)
     if load_label(config).identity is None:
         raise ConflictError(

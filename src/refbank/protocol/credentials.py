@@ -79,12 +79,16 @@ def create_credential(
     )
 
 
-def create_unlisted_credential(credential_id: str) -> Credential:
-    """Return the record that stands for a credential of which only the ID is known."""
+def validate_unlisted_id(credential_id: str) -> str:
     if not re.fullmatch("[0-9a-f]{16}", credential_id):
         raise InvalidInputError(
             f"credential_id={credential_id!r:.80} is not listed; expected 16 hexadecimal digits"
         )
+    return credential_id
+
+
+def create_unlisted_credential(credential_id: str) -> Credential:
+    """Return the record that stands for a credential of which only the ID is known."""
     return Credential(credential_id=credential_id, role="station", subject=UNLISTED_SUBJECT)
 
 

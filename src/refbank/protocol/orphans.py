@@ -10,7 +10,7 @@ from refbank.protocol.ledger import Receipt, Retraction, Withdrawal
 class Orphan(msgspec.Struct, frozen=True, kw_only=True):
     """A contribution, its retraction, or both. A field is None unless the ledger lacks it."""
 
-    part_type: str
+    part_type: str  # its ID, if the cluster has lost the part type
     contribution_id: str
     receipt: Receipt | None
     retraction: Retraction | None
@@ -18,7 +18,10 @@ class Orphan(msgspec.Struct, frozen=True, kw_only=True):
     withdrawals: tuple[Withdrawal, ...] = ()  # likewise lost
 
 
-class OrphanRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class OrphanRequest(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     """IDs that name no orphan are ignored, so that a request can be repeated."""
 
     contribution_ids: list[str]
+    part_type_id: str | None = None  # of a lost part type that had reused the name

@@ -20,6 +20,10 @@ def create_part_type_id(name: str, generation: int) -> str:
     return name if generation == 1 else f"{name}@{generation}-{secrets.token_hex(4)}"
 
 
+def get_part_type_name(part_type_id: str) -> str:
+    return _SUFFIX_PATTERN.sub("", part_type_id)
+
+
 def parse_generation(name: str, part_type_id: str) -> int:
     """Raise InvalidInputError unless `part_type_id` is an ID for `name`."""
     if part_type_id == name:
@@ -43,6 +47,13 @@ def is_later_id(part_type: PartType, part_type_id: str | None) -> bool:
     return generation > parse_generation(name, part_type.part_type_id)
 
 
+def is_lost_id(part_type: PartType, part_type_id: str) -> bool:
+    """Return whether `part_type` cannot have followed a deletion of the other `part_type_id`."""
+    name, current_id = part_type.name, part_type.part_type_id
+    is_earlier = parse_generation(name, part_type_id) < parse_generation(name, current_id)
+    return part_type_id != current_id and not is_earlier
+
+
 def create_replacement_error(part_type: PartType, part_type_id: str | None) -> NotFoundError:
     name, current_id = part_type.name, part_type.part_type_id
     if part_type_id is None:
@@ -51,10 +62,14 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
             f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
             "needs release 0.4.0 and a new state_directory"
         )
+    advice = (
+        ". If a restore or a recovery has lost the former, open the Station once with "
+        "adopt_cluster_id instead, and it resends its contributions"
+    )
     return NotFoundError(
         f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
         f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
-        "state_directory"
+        "state_directory" + advice * is_lost_id(part_type, part_type_id)
     )
 
 

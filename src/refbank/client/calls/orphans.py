@@ -8,6 +8,7 @@ from refbank.client.calls.base import BaseCalls, create_message
 from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.part_type_ids import encode_part_type_id, get_part_type_name
 
 
 class OrphanCalls(BaseCalls):
@@ -30,6 +31,13 @@ class OrphanCalls(BaseCalls):
     async def _change_orphans(
         self, part_type: str, action: str, contribution_ids: Sequence[str], timeout_seconds: float
     ) -> list[Orphan]:
-        path = format_path(part_type, "orphans", action)
-        message = create_message(OrphanRequest, contribution_ids=contribution_ids)
+        """`part_type` is as in `Orphan`: a name, or the ID of a lost part type."""
+        name = get_part_type_name(part_type)
+        path, part_type_id = (
+            format_path(name, "orphans", action),
+            encode_part_type_id(name, part_type),
+        )
+        message = create_message(
+            OrphanRequest, contribution_ids=contribution_ids, part_type_id=part_type_id
+        )
         return await self._request("POST", path, list[Orphan], timeout_seconds, message=message)

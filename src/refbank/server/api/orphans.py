@@ -1,4 +1,4 @@
-"""The endpoints for orphans, and the one through which a recovery collects entry copies."""
+"""The endpoints for orphans, and those through which a recovery reads a surviving node."""
 
 from __future__ import annotations
 
@@ -6,17 +6,29 @@ import asyncio
 
 from aiohttp import web
 
-from refbank.protocol.limits import validate_name
+from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
+from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
-from refbank.server.archive.entry_copies import ENTRY_COPIES_PATH, read_all_copies
-from refbank.server.ingest.orphans import ORPHANS_PATH
+from refbank.server.archive.entry_copies import (
+    ENTRY_COPIES_PATH,
+    MISSING_BLOBS_PATH,
+    read_all_copies,
+)
+from refbank.server.ingest.orphans import ORPHAN_BLOB_PATH, ORPHANS_PATH
 from refbank.server.node import Node
 
 
 def _get_part_type(request: web.Request) -> str:
     return validate_name(request.match_info["part_type"], "part_type")
+
+
+async def _read_request(request: web.Request) -> OrphanRequest:
+    message = await read_message(request, OrphanRequest)
+    if message.part_type_id is not None:
+        parse_generation(_get_part_type(request), message.part_type_id)
+    return message
 
 
 class OrphanApi:
@@ -34,6 +46,8 @@ class OrphanApi:
             Endpoint(
                 "POST", ORPHANS_PATH + "/{part_type}/discard", self.discard_own_orphans, NODES
             ),
+            Endpoint("GET", ORPHAN_BLOB_PATH, self.read_orphan_blob, NODES),
+            Endpoint("POST", MISSING_BLOBS_PATH, self.list_missing_blobs, NODES),
             Endpoint("GET", ENTRY_COPIES_PATH, self.list_entry_copies, NODES),
         ]
 
@@ -41,22 +55,35 @@ class OrphanApi:
         return create_json_response(await self._orphans.list_orphans())
 
     async def restore_orphans(self, request: web.Request) -> web.Response:
-        node, message = self._node, await read_message(request, OrphanRequest)
+        node, message = self._node, await _read_request(request)
         archive = await node.archives.open_archive(_get_part_type(request))
         ingest = node.create_ingest(archive)
         return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
 
     async def discard_orphans(self, request: web.Request) -> web.Response:
-        name, message = _get_part_type(request), await read_message(request, OrphanRequest)
+        name, message = _get_part_type(request), await _read_request(request)
         return create_json_response(await self._orphans.discard_orphans(name, message))
 
     async def find_own_orphans(self, _: web.Request) -> web.Response:
         return create_json_response(await self._orphans.find_own_orphans())
 
     async def discard_own_orphans(self, request: web.Request) -> web.Response:
-        name, message = _get_part_type(request), await read_message(request, OrphanRequest)
-        await self._orphans.discard_own_orphans(name, set(message.contribution_ids))
+        name, message = _get_part_type(request), await _read_request(request)
+        await self._orphans.discard_own_orphans(
+            message.part_type_id or name, set(message.contribution_ids)
+        )
         return web.Response()
+
+    async def read_orphan_blob(self, request: web.Request) -> web.Response:
+        part_type_id, digest = request.match_info["part_type_id"], request.match_info["digest"]
+        reading = self._orphans.read_own_blob(part_type_id, validate_digest(digest))
+        return web.Response(body=await self._node.disk.watch_request(reading))
+
+    async def list_missing_blobs(self, request: web.Request) -> web.Response:
+        digests = list(map(validate_digest, await read_message(request, list[str])))
+        archive = await self._node.archives.open_archive(_get_part_type(request))
+        listing = asyncio.to_thread(archive.store.blobs.find_missing, digests)
+        return create_json_response(await self._node.disk.watch_request(listing))
 
     async def list_entry_copies(self, _: web.Request) -> web.Response:
         reading = asyncio.to_thread(read_all_copies, self._node.config.data_directory)

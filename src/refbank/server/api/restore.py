@@ -13,7 +13,13 @@ from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
 from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.messages import Credential
-from refbank.server.api.requests import create_json_response, read_body, read_message
+from refbank.protocol.scores import Version
+from refbank.server.api.requests import (
+    create_json_response,
+    parse_parameters,
+    read_body,
+    read_message,
+)
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import administration, keys
@@ -23,6 +29,10 @@ from refbank.server.node import Node
 _REPLICATION_BATCH_SIZE = 2000
 # Each response header lists the ancestors, and HTTP clients limit a header to 8 KB.
 _MAX_ANCESTOR_COUNT = 32
+
+
+class NumberingQuery(msgspec.Struct, frozen=True):
+    min_first_version: Version = 1  # from the backup and the caller's clock
 
 
 async def _read_digests(request: web.Request) -> list[str]:
@@ -46,15 +56,17 @@ class RestoreApi:
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
         ]
 
-    async def begin_restore(self, _: web.Request) -> web.Response:
+    async def begin_restore(self, request: web.Request) -> web.Response:
         """Start all new chains of versions at the current Unix time in milliseconds.
 
         Versions take more than a millisecond each, so this exceeds every number that the lost
         cluster issued, even if that cluster was itself restored.
         """
+        query = parse_parameters(request.query, NumberingQuery)
+        min_version = max(query.min_first_version, time.time_ns() // 10**6)
         while True:
             snapshot = await self._coordinator.transact(reads=[keys.FIRST_VERSION])
-            version = max(decode_first_version(snapshot.records), time.time_ns() // 10**6)
+            version = max(decode_first_version(snapshot.records), min_version)
             conditions = {keys.FIRST_VERSION: snapshot.get_revision(keys.FIRST_VERSION)}
             puts = {keys.FIRST_VERSION: b"%d" % version}
             if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:

@@ -33,6 +33,7 @@ from refbank.system.files import (
 
 ENTRY_COPY_FORMAT_VERSION = 1
 ENTRY_COPIES_PATH = "/internal/entry-copies"
+MISSING_BLOBS_PATH = "/internal/part-types/{part_type}/missing-blobs"
 PART_TYPES_DIRECTORY_NAME = "part-types"
 _WRITE_THREAD_COUNT = 8
 _KINDS = ("contribution", "retraction", "withdrawal")

@@ -83,7 +83,9 @@ async def revoke_credential(
     elif credential_id == caller.credential_id:
         credential = caller
     elif await _may_have_lost_records(coordinator):
-        credential = credentials.create_unlisted_credential(credential_id)
+        credential = credentials.create_unlisted_credential(
+            credentials.validate_unlisted_id(credential_id)
+        )
     else:
         raise NotFoundError(f"credential_id={credential_id!r} does not exist")
     revoked = msgspec.structs.replace(credential, revoked=True)

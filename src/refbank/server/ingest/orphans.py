@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import itertools
 import logging
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -10,10 +12,11 @@ from dataclasses import dataclass, field
 import msgspec
 
 from refbank.banks.contributions import read_contribution
-from refbank.errors import ConflictError
+from refbank.errors import ConflictError, InvalidInputError, RefbankError
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, MAX_WITHDRAWN_ROW_COUNT
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -26,6 +29,7 @@ from refbank.server.ledger.unmatched_retractions import find_unmatched_retractio
 from refbank.storage.blobs import MissingBlobError
 
 ORPHANS_PATH = "/internal/orphans"
+ORPHAN_BLOB_PATH = ORPHANS_PATH + "/{part_type_id}/blobs/{digest}"
 SEARCH_INTERVAL_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
@@ -77,6 +81,24 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
     )
 
 
+def select_withdrawals(
+    withdrawals: list[Withdrawal], *, is_with_contribution: bool
+) -> list[Withdrawal]:
+    """Return the first of `withdrawals` that fit one metadata transaction.
+
+    No version may have a contribution with its withdrawn rows. So if they do not all fit beside
+    it, return one withdrawal of their rows, up to the row limit.
+    """
+    row_counts = itertools.accumulate(len(item.row_indices) for item in withdrawals)
+    count = max(sum(row_count <= MAX_WITHDRAWN_ROW_COUNT for row_count in row_counts), 1)
+    batch = withdrawals[: min(count, MAX_WITHDRAWN_CONTRIBUTION_COUNT)]
+    if batch == withdrawals or not is_with_contribution:
+        return batch
+    indices = sorted({index for item in withdrawals for index in item.row_indices})
+    row_indices = tuple(indices[:MAX_WITHDRAWN_ROW_COUNT])
+    return [msgspec.structs.replace(batch[0], row_indices=row_indices, approval=None)]
+
+
 class Orphans:
     def __init__(self, coordinator: Coordinator, archives: Archives, backlog: Backlog) -> None:
         self._coordinator, self._archives, self._backlog = coordinator, archives, backlog
@@ -122,6 +144,12 @@ class Orphans:
             await archive.reconcile_copies()
             logger.warning("discarded orphans", extra={"fields": {"entries": entries}})
 
+    async def read_own_blob(self, part_type_id: str, digest: str) -> memoryview:
+        for archive in self._archives.list_opened():
+            if archive.part_type_id == part_type_id:
+                return await asyncio.to_thread(archive.store.blobs.read, digest)
+        raise MissingBlobError(digest)
+
     # The cluster
 
     async def _gather_orphans(self) -> list[OrphanEntries]:
@@ -131,6 +159,7 @@ class Orphans:
             body = await self._peers.call_peer(member, "GET", ORPHANS_PATH)
             return msgspec.json.decode(body, type=EntriesByPartType)
 
+        await self._coordinator.refresh_catalog()
         members = [
             member
             for member in self._catalog.list_members()
@@ -140,7 +169,10 @@ class Orphans:
         return combine_entries({m.node_id: r for m, r in zip(members, replies, strict=True)})
 
     async def _select_orphans(self, name: str, request: OrphanRequest) -> list[OrphanEntries]:
-        selected_keys = {(name, contribution_id) for contribution_id in request.contribution_ids}
+        selected_keys = {
+            (request.part_type_id or name, contribution_id)
+            for contribution_id in request.contribution_ids
+        }
         orphans = await self._gather_orphans()
         return [item for item in orphans if (item.part_type, item.contribution_id) in selected_keys]
 
@@ -158,25 +190,41 @@ class Orphans:
         self, archive: Archive, ingest: Ingest, request: OrphanRequest
     ) -> list[Orphan]:
         """Append the orphans to the tail. Raises ConflictError, at the end, if some cannot be."""
-        orphans, failures = await self._select_orphans(archive.name, request), []
+        orphans, failures = await self._select_orphans(archive.name, request), {}
         for item in orphans:
             try:
                 await self._fetch_contribution(archive, item)
                 while not await self._append_entries(archive, ingest, item):
                     pass
-            except ConflictError as error:
-                failures.append(f"contribution_id={item.contribution_id!r} {error}")
+            except (ConflictError, InvalidInputError) as error:
+                failures[item.contribution_id] = f"contribution_id={item.contribution_id!r} {error}"
+        if request.part_type_id is not None:  # That directory's history never lists the entries.
+            ids = [item.contribution_id for item in orphans if item.contribution_id not in failures]
+            restored = msgspec.structs.replace(request, contribution_ids=ids)
+            await self.discard_orphans(archive.name, restored)
         await self._gather_orphans()  # Each node updates its report.
         if failures:
             raise ConflictError(
                 f"restored {len(orphans) - len(failures)} of {len(orphans)} orphans: "
-                + "; ".join(failures[:10])
+                + "; ".join(list(failures.values())[:10])
             )
         return [item.create_message() for item in orphans]
+
+    async def _copy_from_lost_part_type(
+        self, archive: Archive, item: OrphanEntries, digest: str
+    ) -> None:
+        path = ORPHAN_BLOB_PATH.format(part_type_id=item.part_type, digest=digest)
+        for node_id in item.node_ids:
+            if digest not in archive.store.blobs:
+                with contextlib.suppress(RefbankError):
+                    body = await self._peers.call_peer(self._catalog.members[node_id], "GET", path)
+                    await asyncio.to_thread(archive.store.blobs.write, [body])
 
     async def _fetch_contribution(self, archive: Archive, item: OrphanEntries) -> None:
         if (contribution := item.contribution) is None:
             return
+        if item.part_type != archive.name:
+            await self._copy_from_lost_part_type(archive, item, contribution.blob)
         try:
             vectors = await archive.fetcher.run_with_blobs(
                 lambda: asyncio.to_thread(
@@ -195,7 +243,7 @@ class Orphans:
 
     async def _append_entries(self, archive: Archive, ingest: Ingest, item: OrphanEntries) -> bool:
         """Append a contribution and its retraction together, so that no version has only the
-        contribution. Return False if the ledger has changed meanwhile."""
+        contribution. Return False if entries remain, or if the ledger has changed meanwhile."""
         name, contribution_id = archive.name, item.contribution_id
         entry_key = keys.format_contribution_key(name, contribution_id)
         retraction_key = keys.format_retraction_key(name, contribution_id)
@@ -222,7 +270,9 @@ class Orphans:
         if (retraction := item.retraction or unmatched) is not None and not is_retracted:
             entries.insert(0, retraction)
         recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
-        entries[:0] = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
+        withdrawals = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
+        batch = select_withdrawals(withdrawals, is_with_contribution=record is None)
+        entries[:0] = batch
         if not entries:
             return True
         # The station may since have used the sequence for other vectors, which keep its key.
@@ -235,5 +285,10 @@ class Orphans:
         if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, unmatched_key]):
             return False
         await archive.replicate_entries(entries)
-        logger.info("restored an orphan", extra={"fields": item.create_message()})
-        return True
+        fields = {
+            "part_type": name,
+            "contribution_id": contribution_id,
+            "entry_count": len(entries),
+        }
+        logger.info("restored an orphan", extra={"fields": fields})
+        return batch == withdrawals

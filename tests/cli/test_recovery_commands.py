@@ -1,0 +1,116 @@
+import os
+import shutil
+import time
+
+import pytest
+
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
+
+RECOVER = ("cluster", "recover", "--yes", "-c", "refbank-cluster/nodes/node-0/node.toml")
+
+
+def publish_rows(client, rows, sequence=1):
+    client.create_part_type("door", 16, 1000)
+    receipt = client.submit_contribution(
+        "door", rows, station_id="s", sequence=sequence, skip_review=True
+    )
+    return client.wait_until_published(receipt)
+
+
+def list_revoked_ids(client):
+    return [
+        item.credential_id for item in client.list_credentials(timeout_seconds=180) if item.revoked
+    ]
+
+
+def test_an_unlisted_credential_is_revoked_after_a_recovery(cli):
+    with LocalCluster("refbank-cluster", 1) as cluster:
+        client = cluster.create_client()
+        earlier, later = (client.create_credential("admin", name) for name in ("alice", "bob"))
+        expected = [issued.credential.credential_id for issued in (earlier, later)]
+        client.revoke_credential(expected[0])
+        with pytest.raises(NotFoundError):
+            client.revoke_credential("0" * 16)
+        cluster.stop_node(0)
+        for path in cluster.directory.path.glob("metadata.sqlite*"):
+            path.unlink()
+        cli.read_text(*RECOVER)
+        cluster.start_node(0)
+        client.revoke_credential(expected[1], timeout_seconds=180)
+        assert list_revoked_ids(client) == expected
+        with pytest.raises(AuthenticationError, match="revoked"):
+            cluster.create_client(later.token).list_credentials()
+        with pytest.raises(InvalidInputError, match="hexadecimal"):
+            client.revoke_credential("bob")
+
+
+def test_a_returning_node_repeats_a_revocation_that_the_recovery_lost(cli):
+    with LocalCluster("refbank-cluster", 3, "etcd") as cluster:
+        client = cluster.create_client()
+        issued = client.create_credential("admin", "alice")
+        cluster.stop_node(0)
+        client.revoke_credential(issued.credential.credential_id)
+        for index in (1, 2):
+            cluster.stop_node(index)
+        shutil.rmtree(cluster.get_data_directory(1))
+        cli.read_text(*RECOVER)
+        for index in range(3):
+            cluster.start_node(index)
+        assert wait_until(lambda: list_revoked_ids(client)) == [issued.credential.credential_id]
+
+
+def test_a_recovery_from_a_snapshot_warns_and_keeps_a_scoring_nodes_revocations(cli, create_rows):
+    with LocalCluster("refbank-cluster", 1, "etcd", scoring_node_count=1) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(0)
+        publish_rows(client, create_rows(10, 0))
+        credential_id = client.create_credential("admin", "alice").credential.credential_id
+        cluster.stop_node(0)
+        shutil.copytree(directory, "snapshot")
+        cluster.start_node(0)
+        client.revoke_credential(credential_id, timeout_seconds=180)
+        catalog_path = cluster.get_data_directory(1) / "catalog"
+        wait_until(lambda: credential_id.encode() in catalog_path.read_bytes())
+        cluster.kill_node(0)
+        shutil.rmtree(directory)
+        shutil.move("snapshot", directory)
+        assert cli.read_json(*RECOVER)["incomplete_part_types"] == ["door"]
+        cluster.start_node(0)
+        assert list_revoked_ids(client) == [credential_id]
+
+
+def test_a_lost_scoring_node_is_revoked_and_not_started(cli):
+    with LocalCluster("refbank-cluster", 2, scoring_node_count=1) as cluster:
+        cluster.create_client().create_part_type("door")
+    for _ in range(2):
+        report = cli.read_json(*RECOVER, "--lost", "node-1", "--lost", "node-2")
+        assert report["node_ids"] == ["node-0"]
+    assert "not another member" in cli.read_error(*RECOVER, "--lost", "node-9")
+    try:
+        cli.read_text("cluster", "up")
+        (credential,) = cli.read_json("credential", "list")
+        assert (credential["subject"], credential["revoked"]) == ("node-2", True)
+        cli.read_text("cluster", "remove-node", "node-2")
+        cli.read_text("cluster", "replace-node", "node-1")
+    finally:
+        stopped = cli.read_json("cluster", "down")
+    assert stopped == {"stopped_node_ids": ["node-0", "node-3"]}
+
+
+def test_another_user_than_the_nodes_is_refused(cli, monkeypatch):
+    with LocalCluster("refbank-cluster", 1) as cluster:
+        cluster.stop_node(0)
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    assert "runuser" in cli.read_error(*RECOVER)
+
+
+def test_a_clock_behind_the_head_reuses_no_version_number(cli, create_rows, monkeypatch):
+    with LocalCluster("refbank-cluster", 1) as cluster:
+        client = cluster.create_client()
+        head = client.get_manifest("door", publish_rows(client, create_rows(10, 0)))
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: 0.0)
+        patch.setattr(time, "time_ns", lambda: 0)
+        report = cli.read_json(*RECOVER)
+    assert report["epoch"] >= int(1000 * head.created_at)

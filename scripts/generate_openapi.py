@@ -306,7 +306,10 @@ OPERATIONS = {
     ),
     "list_credentials": Operation("List the issued credentials.", list[messages.Credential]),
     "create_credential": Operation(
-        "Issue a token.", messages.IssuedCredential, messages.CredentialRequest
+        "Issue a token.",
+        messages.IssuedCredential,
+        messages.CredentialRequest,
+        administration.CredentialQuery,
     ),
     "revoke_credential": Operation("Revoke a credential.", messages.Credential),
     "add_member": Operation("Add a node.", list[messages.Member], messages.Member),

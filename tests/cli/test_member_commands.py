@@ -32,7 +32,7 @@ class Interruption(BaseException):
 
 
 def interrupt_command(cli, step_index, *arguments):
-    """Interrupt the command after that change. Return False if it makes fewer changes."""
+    """Interrupt the command after that change. Return False if it has reported its result."""
     step_indices = itertools.count()
 
     def wrap_step(function):
@@ -49,7 +49,7 @@ def interrupt_command(cli, step_index, *arguments):
         try:
             cli.read_text("cluster", *arguments)
         except Interruption:
-            return True
+            return not cli._capsys.readouterr().out
     return False
 
 
@@ -77,7 +77,7 @@ def test_a_change_resumes_after_each_step(cli, cluster, monkeypatch, command):
         started_ids.append(node.member.node_id)
 
     monkeypatch.setattr(NodeProcess, "start", record_start)
-    monkeypatch.setattr(NodeProcess, "is_admitted", lambda _: True)
+    monkeypatch.setattr(NodeProcess, "_read_path", lambda *_: b'{"admitted": true}')
     monkeypatch.setattr(
         NodeProcess, "is_running", property(lambda node: node.member.node_id in started_ids)
     )

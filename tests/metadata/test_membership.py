@@ -89,6 +89,14 @@ async def test_unsafe_changes_are_refused(create_cluster, metadata):
             await node.rejoin.remove_member(node.config.node_id)
 
 
+async def test_no_node_is_removed_for_a_replacement_that_could_not_be_added(create_cluster):
+    async with create_cluster(4, "sqlite") as cluster:
+        await cluster.start(*cluster.nodes)
+        await cluster.kill(cluster.nodes[3])
+        with pytest.raises(UnavailableError, match="first start or remove node-3"):
+            await cluster.nodes[0].rejoin.remove_member("node-1", is_replaced=True)
+
+
 async def test_a_used_group_shrinks_only_for_a_replacement_or_a_failed_node(create_cluster):
     specs = [NodeSpec(group="voters")] * 3 + [NodeSpec(voting=False)] * 3
     for is_failed in (False, True):

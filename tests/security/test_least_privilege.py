@@ -1,16 +1,21 @@
+import json
 import os
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
 import numpy as np
 import pytest
 
+from refbank import Client, Station
 from refbank.client.heat_maps import write_heat_map
-from refbank.errors import AuthenticationError, InvalidInputError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.credentials import derive_scoring_token, read_claims
-from refbank.protocol.node_tokens import NODE_TOKEN_HEADER
+from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
 from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 
 def test_a_clients_token_is_refused_in_the_node_token_header(
@@ -35,6 +40,98 @@ def test_an_administrators_scoring_token_sends_no_report(shared_cluster, publish
     with pytest.raises(urllib.error.HTTPError, match="401") as raised:
         send_report(derive_scoring_token(shared_cluster.admin_token))
     raised.value.close()
+
+
+def test_a_credential_ends_with_its_deleted_part_type(
+    shared_cluster, admin_client, published_bank, empty_part_type, create_rows
+):
+    def create_client():
+        names = [name, published_bank.name]
+        return shared_cluster.create_client(
+            admin_client.create_credential("station", "s1", part_types=names).token
+        )
+
+    def publish_rows(client):
+        client.wait_until_published(
+            client.submit_contribution(name, rows, station_id="s1", sequence=1)
+        )
+        client.score_patches(name, rows)
+
+    name, rows = empty_part_type, create_rows(10, 0)
+    publish_rows(old_client := create_client())
+    admin_client.delete_part_type(name)
+    with pytest.raises(NotFoundError, match="deleted"):
+        old_client.get_part_type(name, from_quorum=True)
+    admin_client.create_part_type(name, 16, 100)
+    for url in shared_cluster.endpoints:
+        with Client([url], shared_cluster.admin_token) as client:
+            client.list_part_types(from_quorum=True)
+    publish_rows(create_client())
+    with pytest.raises(AuthenticationError, match="issued for the deleted"):
+        old_client.score_patches(name, rows)
+    with pytest.raises(AuthenticationError, match="issued for the deleted"):
+        publish_rows(old_client)
+    assert [part_type.name for part_type in old_client.list_part_types()] == [published_bank.name]
+    assert old_client.score_patches(published_bank.name, rows).version == 1
+
+
+def test_a_plants_node_gets_only_a_stations_scoring_token(tmp_path, create_rows):
+    with LocalCluster(tmp_path / "cluster", 1, scoring_node_count=1) as cluster:
+        rows, plant_url = create_rows(10, 0), cluster.endpoints[1]
+        cluster.create_client().create_part_type("door", 16, 100)
+        options = ["--site", "main", "-o", tmp_path, "-c", cluster.client_config_path]
+        subprocess.run(
+            [sys.executable, "-m", "refbank", "credential", "create", "s1", *options], check=True
+        )
+        with Client.from_config(tmp_path / "client.toml") as client:
+            headers = client._async_client._connection.transport.create_headers(plant_url, None)
+            for sequence in range(1, 9):
+                receipt = client.submit_contribution(
+                    "door", rows, station_id="s1", sequence=sequence
+                )
+            version = client.wait_until_published(receipt)
+        received = cluster.create_client(headers["Authorization"].removeprefix("Bearer "))
+        with pytest.raises(AuthenticationError, match="lacks its last part"):
+            received.submit_contribution("door", rows, station_id="s1", sequence=1)
+        admin = cluster.create_client()
+        wait_until(lambda: len(admin.get_status().nodes[1].loaded_shards.get("door", ())) == 2)
+        for is_cut_off in (False, True):
+            if is_cut_off:
+                cluster.kill_node(0)
+            with (
+                Client.from_config(tmp_path / "client.toml") as client,
+                Station(
+                    client, "door", station_id="s1", state_directory=tmp_path / "state"
+                ) as station,
+            ):
+                station.wait_until_ready()
+                if not is_cut_off:
+                    station.calibrate_threshold(
+                        [rows + 0.01 * create_rows(10, i) for i in range(99)]
+                    )
+                verdict = station.inspect_part(rows + 0.01 * create_rows(10, 1))
+                assert (verdict.outcome, verdict.version) == ("pass", version)
+                assert client.score_patches("door", rows).version == version
+
+
+def test_a_scoring_only_node_fetches_shards_but_no_upload(
+    shared_cluster, admin_client, published_bank
+):
+    keyring = read_node_config(shared_cluster.get_config_path(3)).read_keyring()
+    member, manifest = shared_cluster.members[0], admin_client.get_manifest(published_bank.name)
+
+    def fetch_blob(digest, **headers):
+        url = f"{member.url}/internal/part-types/{published_bank.name}/blobs/{digest}?relay=1"
+        headers |= keyring.create_headers(Audience(member.node_id, member.url))
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response:
+            return response.read()
+
+    assert fetch_blob(manifest.shards[0].base)
+    (entry,) = json.loads(fetch_blob(manifest.ledger))["entries"]
+    for headers in ({}, {"Range": "bytes=200-"}):
+        with pytest.raises(urllib.error.HTTPError, match="401") as raised:
+            fetch_blob(entry["contribution"]["blob"], **headers)
+        raised.value.close()
 
 
 def test_another_administrator_lists_and_revokes_the_first(tmp_path):

@@ -25,7 +25,10 @@ def test_higher_epoch_replaces_higher_revisions(tmp_path):
     follower.apply_snapshot(create_revocations(lost=90))
     source.apply_snapshot({**create_revocations(kept=3), keys.EPOCH: Record(b"1", 4)})
     follower.apply_update(source.create_update(follower.position))
-    assert follower.revoked_ids == {"kept"}
+    assert follower.create_update((0, 0)) == source.create_update((0, 0))
+    asyncio.run(follower.save_catalog())
+    for catalog in (follower, Catalog(tmp_path / "b", [])):
+        assert (catalog.revoked_ids, catalog.lost_revoked_ids) == ({"kept", "lost"}, {"lost"})
 
 
 def test_catalog_is_durable_and_a_corrupt_file_is_not_trusted(tmp_path):

@@ -13,7 +13,7 @@ from refbank.cli.output import print_json, print_records
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import UNLISTED_SUBJECT
+from refbank.protocol.credentials import UNLISTED_SUBJECT, list_scoring_urls
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
 from refbank.system.files import create_directory, write_file_atomically
@@ -82,14 +82,15 @@ def create_credential(
             raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
         create_directory(directory.absolute())
         issued = client.create_credential(
-            role, subject, part_types=part_types or None, may_replicate=may_replicate
+            role, subject, part_types=part_types or None, may_replicate=may_replicate, site=site
         )
     ca_certificate = read_config_file(config, ClientConfig).ca_certificate
     if ca_certificate is not None:
         write_file_atomically(certificate_path, ca_certificate.read_bytes())
     # An endpoint receives the whole token, and a scoring-only node must not get an administrator's.
-    trusted = [m for m in members if role != "admin" or not m.is_scoring_only]
-    site_urls = [member.url for member in trusted if member.site == site]
+    scoring_urls = [] if role == "admin" else list_scoring_urls(members, site)
+    listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]
+    site_urls = [member.url for member in listed if member.site == site]
     storage_urls = [m.url for m in members if m.group is not None or m.is_spare]
     write_config_file(
         config_path,

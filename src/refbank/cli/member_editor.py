@@ -192,8 +192,11 @@ class MemberEditor:
         cluster.update_client_endpoints()
         if is_loopback_host(get_host(member)):
             self._start_node(member)
+
+    def finish_addition(self) -> None:
+        """Call it once the result is printed. The same arguments then add another node."""
         self.changes.pending = None
-        write_member_changes(cluster.path, self.changes)
+        write_member_changes(self.cluster.path, self.changes)
 
 
 @contextlib.contextmanager

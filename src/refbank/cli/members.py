@@ -97,6 +97,7 @@ def add_node(
             )
         editor.add_member(Addition(arguments=arguments, member=member))
     _print_addition(editor.cluster, member, as_json)
+    editor.finish_addition()
     missing_count = MIN_REDUNDANT_NODE_COUNT - sizes[group] - 1
     if member.group is not None and missing_count > 0 and not as_json:
         print(f"Group {group} cannot survive a failure until you add {missing_count} more.")
@@ -152,6 +153,7 @@ def replace_node(
     with open_member_editor(directory, config) as editor:
         if (member := editor.find_completed_replacement(node_id)) is None:
             editor.add_member(addition := _plan_replacement(editor, node_id, address, new_node_id))
+            editor.finish_addition()
             member = addition.member
     _print_addition(editor.cluster, member, as_json)
 

@@ -23,7 +23,7 @@ from refbank.station.database import DATABASE_FILE_NAME, read_stored_properties
 from refbank.station.inspection.calibration_export import export_to_file
 from refbank.station.service.config import read_service_config
 from refbank.station.service.main import open_station, run_service
-from refbank.system.files import check_suffix
+from refbank.system.files import check_file_owner, check_suffix
 
 application = typer.Typer()
 
@@ -77,6 +77,7 @@ def import_calibration(
 ) -> None:
     """Continue a replaced PC's calibration. Stop the service first, or use PUT /v1/calibration."""
     service_config = read_service_config(config)
+    check_file_owner(service_config.state_directory / DATABASE_FILE_NAME)
     with (
         Client.from_config(service_config.client_config) as client,
         open_station(client, service_config) as station,

@@ -14,7 +14,13 @@ import msgspec
 
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.cluster_tracker import ClusterTracker
-from refbank.protocol.credentials import derive_scoring_token, read_public_key
+from refbank.protocol.credentials import (
+    SCORING_TOKEN_MESSAGE,
+    derive_scoring_token,
+    is_station_scoring_call,
+    read_public_key,
+    select_scoring_urls,
+)
 from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
@@ -55,9 +61,13 @@ class Connection:
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
         self.token, self.cluster = token.strip(), ClusterTracker()
-        public_key = None
+        public_key, scoring_urls = None, set[str]()
         with contextlib.suppress(AuthenticationError):  # The first call reports a malformed token.
             public_key = read_public_key(self.token)
+            scoring_urls = select_scoring_urls(self.token, self.endpoints)
+        # These get the whole token. A client that lists no other node needs them for every call.
+        trusted_urls = [url for url in self.endpoints if url not in scoring_urls]
+        self._trusted_urls = trusted_urls or self.endpoints
         try:
             self.transport = Transport(
                 self._create_authorization, ca_certificate, self.cluster, public_key
@@ -71,9 +81,9 @@ class Connection:
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
 
     def _create_authorization(self, url: str) -> dict[str, str]:
-        """A replica that a route names may be a plant's node, which could misuse a whole token."""
-        is_endpoint = url in self.endpoints
-        return format_bearer_header(self.token if is_endpoint else derive_scoring_token(self.token))
+        """A plant's node, also one that a route names as a replica, could misuse a whole token."""
+        is_trusted = url in self._trusted_urls
+        return format_bearer_header(self.token if is_trusted else derive_scoring_token(self.token))
 
     async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
         """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
@@ -98,25 +108,31 @@ class Connection:
 
         Only `preferred_urls` are tried while one is reachable. `first_url` only changes the order.
         """
-        preferred = [url for url in self.endpoints if url in preferred_urls]
+        endpoints = self.endpoints if is_station_scoring_call(method, path) else self._trusted_urls
+        preferred = [url for url in endpoints if url in preferred_urls]
         is_upload = "chunks" in options and not is_live_part
         silence_seconds = _UPLOAD_SILENCE_TIMEOUT_SECONDS if is_upload else SILENCE_TIMEOUT_SECONDS
 
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_down, preferred))
-            urls = self.health.sort_urls(preferred if is_reachable else self.endpoints, "http")
+            urls = self.health.sort_urls(preferred if is_reachable else endpoints, "http")
             return sorted(urls, key=lambda url: url != first_url)
 
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
-            async with self.transport.open_response(
-                url,
-                method,
-                path,
-                timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
-                is_paced=is_upload,
-                **options,
-            ) as response:
-                return response.headers, await response.read()
+            try:
+                async with self.transport.open_response(
+                    url,
+                    method,
+                    path,
+                    timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
+                    is_paced=is_upload,
+                    **options,
+                ) as response:
+                    return response.headers, await response.read()
+            except AuthenticationError as error:
+                if url in self._trusted_urls or SCORING_TOKEN_MESSAGE not in str(error):
+                    raise
+                raise UnavailableError(f"{url} needs release 0.5.0 or later: {error}") from error
 
         return await race_nodes(
             self.health, "http", list_urls, send_request, silence_timeout_seconds=silence_seconds

@@ -5,7 +5,8 @@
 
 CLAIMS is base64url JSON, and SIGNATURE covers all that precedes it. PROOF is a random value whose
 digest is among the claims. Without it, the token is a *scoring token*, which permits only scoring
-and replication. A client sends nothing more to nodes that are not among its endpoints.
+and replication. A client sends nothing more to nodes that are not among its endpoints, or that its
+claims name as scoring-only.
 """
 
 from __future__ import annotations
@@ -21,10 +22,16 @@ from blake3 import blake3
 
 from refbank.errors import AuthenticationError, InvalidInputError
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Credential, IssuedCredential, Role
+from refbank.protocol.messages import Credential, IssuedCredential, Member, Role
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 _FORMAT, _LEGACY_FORMAT = "rb2", "rb1"
+_MAX_SCORING_URL_COUNT = 64  # HTTP servers limit a header to 8 KB.
+_STATION_SCORING_CALLS = re.compile(
+    "GET /health|POST /v1/part-types/[^/]+/scores|GET /v1/part-types"
+    "(/[^/]+(/route|/signed-head|/versions/(?!head/)[^/]+/(manifest|router))?)?"
+)
+SCORING_TOKEN_MESSAGE = "the token lacks its last part"
 UNLISTED_SUBJECT = "unknown"
 INVALID_TOKEN_MESSAGE = "the bearer token is missing or was not issued by this cluster"
 
@@ -35,6 +42,7 @@ class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     part_types: tuple[str, ...] | None = None
     may_replicate: bool = False
     holder_key: str | None = None  # of a node's token; see node_tokens.py
+    scoring_url_digests: tuple[str, ...] = ()  # of endpoints that get only the scoring token
 
 
 def may_access_part_type(credential: Credential, part_type: str) -> bool:
@@ -96,16 +104,31 @@ def compute_token_digest(text: str) -> str:
     return blake3(text.encode(errors="replace")).hexdigest(16)
 
 
+def _compute_url_digest(url: str) -> str:
+    return compute_token_digest(url)[:8]
+
+
+def list_scoring_urls(members: Collection[Member], site: str | None) -> list[str]:
+    """Return the scoring-only nodes of `site` that a token has room to name."""
+    return [m.url for m in members if m.is_scoring_only and m.site == site][:_MAX_SCORING_URL_COUNT]
+
+
 def _format_prefix(token_format: str, credential: Credential) -> str:
     return f"{token_format}~{credential.role}~{credential.subject}~{credential.credential_id}"
 
 
-def sign_token(key: SigningKey, credential: Credential, holder_key: str | None = None) -> str:
+def sign_token(
+    key: SigningKey,
+    credential: Credential,
+    holder_key: str | None = None,
+    scoring_urls: Collection[str] = (),
+) -> str:
     proof = secrets.token_hex(16)
     claims = Claims(
         public_key=key.public_key,
         proof_digest=compute_token_digest(proof),
         holder_key=holder_key,
+        scoring_url_digests=tuple(map(_compute_url_digest, scoring_urls)),
         part_types=credential.part_types,
         may_replicate=credential.may_replicate,
     )
@@ -157,6 +180,22 @@ def _parse_token(token: str) -> tuple[Credential, Claims | None]:
 def read_claims(token: str) -> Credential:
     """Return the credential that `token` names, with its rights. Nothing is verified here."""
     return _parse_token(token)[0]
+
+
+def select_scoring_urls(token: str, urls: Collection[str]) -> set[str]:
+    """Return the `urls` that the token's issuer has named as scoring-only nodes."""
+    claims = _parse_token(token)[1]
+    return {
+        url for url in urls if claims and _compute_url_digest(url) in claims.scoring_url_digests
+    }
+
+
+def is_station_scoring_call(method: str, path: str) -> bool:
+    """Return whether a station's scoring token permits the call, besides frames and replication.
+
+    A scoring-only node answers these without a storage node. `path` may be a template.
+    """
+    return _STATION_SCORING_CALLS.fullmatch(f"{method} {path}") is not None
 
 
 def read_public_key(token: str) -> str | None:

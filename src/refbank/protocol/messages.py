@@ -71,7 +71,7 @@ class CapacityRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
     capacity: Capacity
 
 
-class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
+class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """All that remains of a deleted part type."""
 
     name: str
@@ -80,6 +80,7 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
     next_version: int  # the lowest number that the name's next part type may use
     deleted_at: float
     deleted_by: str
+    credential_ids: tuple[str, ...] = ()  # limited to the name; they reach no later part type of it
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -196,6 +196,9 @@ class Components:
             self._floor.delete_floor()
             self.bank.part_type_binding.unbind_part_type()
             self.binding.store_identity(observed)
+        identity = self.binding.identity
+        if identity is not None and identity.cluster_id == self.options.adopt_cluster_id:
+            self.bank.part_type_binding.replace_lost_id(OPEN_TIMEOUT_SECONDS)
 
     def _connect_to_cluster(self) -> None:
         """A foreign cluster is no error here, since its restore may still be in progress."""

@@ -7,6 +7,7 @@ import contextlib
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.messages import PartType
+from refbank.protocol.part_type_ids import is_lost_id
 from refbank.station.database import Database
 from refbank.station.disk_worker import DiskWorker
 
@@ -38,6 +39,20 @@ class PartTypeBinding:
 
     def unbind_part_type(self) -> None:
         self._store_id(None)
+
+    def replace_lost_id(self, timeout_seconds: float) -> None:
+        """Adopt the name's part type if the cluster has lost the directory's, not deleted it."""
+        part_type = self._client.get_part_type(self._name, timeout_seconds=timeout_seconds)
+        if is_lost_id(part_type, self.part_type_id):  # or the node's catalog is outdated
+            part_type = self._client.get_part_type(
+                self._name, from_quorum=True, timeout_seconds=timeout_seconds
+            )
+            dimension = self._database.read_properties().dimension
+            if is_lost_id(part_type, self.part_type_id) and dimension in (
+                None,
+                part_type.dimension,
+            ):
+                self._store_id(part_type.part_type_id)
 
     def fetch_part_type(self, timeout_seconds: float) -> PartType:
         """Raise NotFoundError if the directory's part type is deleted, even if its name exists."""

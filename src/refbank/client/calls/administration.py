@@ -30,12 +30,14 @@ class AdministrationCalls(BaseCalls):
         *,
         part_types: Collection[str] | None = None,
         may_replicate: bool = False,
+        site: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> IssuedCredential:
         """Issue a token. For the role "station", `subject` is the only ID it contributes as.
 
         `part_types` limits a station's or reader's token to those, which need not exist yet.
         `may_replicate` lets it hold replicas of their banks, and so read every row.
+        A station's client withholds the whole token from the scoring-only nodes of `site`.
         """
         message = create_message(
             CredentialRequest,
@@ -45,7 +47,12 @@ class AdministrationCalls(BaseCalls):
             may_replicate=may_replicate,
         )
         return await self._request(
-            "POST", "/v1/credentials", IssuedCredential, timeout_seconds, message=message
+            "POST",
+            "/v1/credentials",
+            IssuedCredential,
+            timeout_seconds,
+            message=message,
+            query={"site": site},
         )
 
     async def list_credentials(self, *, timeout_seconds: float = TIMEOUT) -> list[Credential]:

@@ -29,6 +29,10 @@ from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
 
+class CredentialQuery(msgspec.Struct, frozen=True):
+    site: str | None = None  # a station's; its scoring-only nodes get only the scoring token
+
+
 class RemovalQuery(msgspec.Struct, frozen=True):
     is_replaced: bool = False  # The caller adds a node with the same roles next.
 
@@ -65,10 +69,10 @@ class AdministrationApi:
 
     async def create_credential(self, request: web.Request) -> web.Response:
         message = await read_message(request, CredentialRequest)
-        keyring = self._node.keyring
+        keyring, site = self._node.keyring, parse_parameters(request.query, CredentialQuery).site
         if message.role == "admin":
             await administration.record_administrator(self._coordinator, request[CREDENTIAL_KEY])
-        issued = await administration.create_credential(self._coordinator, keyring, message)
+        issued = await administration.create_credential(self._coordinator, keyring, message, site)
         return create_json_response(issued)
 
     async def revoke_credential(self, request: web.Request) -> web.Response:

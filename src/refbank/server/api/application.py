@@ -114,9 +114,13 @@ async def _list_members_in_scope(
 def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         caller = _authenticate_request(node, request)
-        credential = request[CREDENTIAL_KEY] = caller.credential
+        credential = request[CREDENTIAL_KEY] = node.catalog.limit_credential(caller.credential)
         authorize_call(caller, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
+        if "part_type" in request.match_info:
+            node.coordinator.check_part_type_access(
+                caller.credential, request.match_info["part_type"]
+            )
         check_audience(caller, node.config.member, endpoint.path)
         if endpoint.roles != NODES:
             check_body_size(request, endpoint.max_body_bytes)

@@ -5,7 +5,12 @@ from __future__ import annotations
 import msgspec
 
 from refbank.errors import AuthenticationError, UnavailableError
-from refbank.protocol.credentials import check_part_type_access, may_access_part_type
+from refbank.protocol.credentials import (
+    SCORING_TOKEN_MESSAGE,
+    check_part_type_access,
+    is_station_scoring_call,
+    may_access_part_type,
+)
 from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.routes import PART_TYPE, Endpoint
@@ -22,7 +27,7 @@ from refbank.server.problems import list_problems
 # data. Every other such path refuses a credential that is limited to part types.
 _FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
-# With a station's own report, all that a scoring token may call.
+# A scoring token of any role may call these.
 _SCORING_PATHS = frozenset(
     {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
 )
@@ -70,13 +75,18 @@ def may_send_report(caller: Caller) -> bool:
     return role == "station" or (role == "admin" and not caller.is_scoring_token)
 
 
+def _permits_scoring_token(caller: Caller, endpoint: Endpoint) -> bool:
+    path = endpoint.path
+    is_station_call = path == RELAYED_REPORT_PATH or is_station_scoring_call(endpoint.method, path)
+    return path in _SCORING_PATHS or (is_station_call and caller.credential.role == "station")
+
+
 def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) -> None:
     """`part_type` is the one in the request's path."""
     credential = caller.credential
-    is_own_report = endpoint.path == RELAYED_REPORT_PATH and may_send_report(caller)
-    if caller.is_scoring_token and endpoint.path not in _SCORING_PATHS and not is_own_report:
+    if caller.is_scoring_token and not _permits_scoring_token(caller, endpoint):
         raise AuthenticationError(
-            f"the token lacks its last part, so it may not call {endpoint.method} {endpoint.path}"
+            f"{SCORING_TOKEN_MESSAGE}, so it may not call {endpoint.method} {endpoint.path}"
         )
     is_scorer_call = (
         credential.role == "scorer" and (endpoint.method, endpoint.path) in SCORER_CALLS

@@ -9,6 +9,7 @@ from typing import cast
 
 from aiohttp import web
 
+from refbank.banks.contributions import may_hold_uploads
 from refbank.banks.packing import summarize_packs
 from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.limits import validate_digest
@@ -130,6 +131,13 @@ class InternalApi:
             await archive.fetcher.fetch_blobs([digest])
         if digest not in archive.store.blobs and not is_relay:
             raise NotFoundError(f"blob {digest} is not on this node")
+        # A scoring-only relay fetches with its own credential, so it never has an upload.
+        if request[CREDENTIAL_KEY].role == "scorer" and not self._node.peers.member.is_scoring_only:
+            check = archive.fetcher.read_locally(may_hold_uploads, archive.store.blobs, digest)
+            if await self._node.disk.watch_request(check):
+                raise AuthenticationError(
+                    f"role='scorer' may not read the uploads in blob {digest}"
+                )
         if has_range:  # A plant's node asks.
             return await self._node.blob_sender.send_blob(request, archive, validate_digest(digest))
         size = archive.store.blobs.measure_blob(digest)

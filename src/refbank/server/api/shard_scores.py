@@ -148,7 +148,7 @@ class _Session(FrameConnection):
         self.max_live_bytes = math.inf if options.priority == "live" else live_bytes
         if extension.caller is not None:
             self.reservation.transfer_bytes(extension.caller.credential_id)
-        check_part_type_access(self._credential, request.part_type)
+        self._node.coordinator.check_part_type_access(self._credential, request.part_type)
         self._node.check_revocation(self._credential)
         self._node.check_readiness()
         if (part_type := self._node.catalog.part_types.get(request.part_type)) is not None:

@@ -12,7 +12,6 @@ import numpy as np
 from aiohttp import web
 
 from refbank.errors import AuthenticationError, NotFoundError, RefbankError
-from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
@@ -187,7 +186,7 @@ class StationApi:
         caller = self._node.keyring.authenticate_caller(item.token, {}, ())
         credential = caller.credential
         self._node.check_revocation(credential)
-        check_part_type_access(credential, item.part_type)
+        self._node.coordinator.check_part_type_access(credential, item.part_type)
         _authorize_credential(credential, validate_name(item.station_id, "station_id"))
         if not may_send_report(caller) or item.part_type not in self._node.catalog.part_types:
             raise AuthenticationError(

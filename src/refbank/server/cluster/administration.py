@@ -21,7 +21,7 @@ from refbank.server.keyring import Keyring, derive_scorer_credential
 
 
 async def create_credential(
-    coordinator: Coordinator, keyring: Keyring, request: CredentialRequest
+    coordinator: Coordinator, keyring: Keyring, request: CredentialRequest, site: str | None = None
 ) -> IssuedCredential:
     if request.role == "admin" and request.part_types is not None:
         raise InvalidInputError(
@@ -31,7 +31,9 @@ async def create_credential(
     credential = credentials.create_credential(
         request.role, request.subject, request.part_types, request.may_replicate
     )
-    issued = IssuedCredential(credential=credential, token=keyring.issue_token(credential))
+    members = coordinator.catalog.list_members() if request.role == "station" else []
+    token = keyring.issue_token(credential, credentials.list_scoring_urls(members, site))
+    issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
     while True:
@@ -96,6 +98,13 @@ async def revoke_credential(
     # announced only to its part type's nodes.
     await coordinator.announce_changes((0, 0))
     return revoked
+
+
+async def repeat_lost_revocations(coordinator: Coordinator) -> None:
+    """Commit the revocations that this node has seen, but that the cluster has lost."""
+    for credential_id in sorted(coordinator.catalog.lost_revoked_ids):
+        unlisted = credentials.create_unlisted_credential(credential_id)
+        await revoke_credential(coordinator, credential_id, unlisted)
 
 
 async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str) -> None:

@@ -14,7 +14,7 @@ import msgspec
 from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
-from refbank.protocol.messages import Member, PartType, Tombstone
+from refbank.protocol.messages import Credential, Member, PartType, Tombstone
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.cluster.member_history import get_members_revision, have_diverged
@@ -104,6 +104,7 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     records: dict[str, Record]
     seal: Seal | None = None  # None in a file of release 0.2.0
     members_revision: int | None = None  # at `position`; None from a release before 0.5.0
+    lost_revoked_ids: tuple[str, ...] = ()  # only in a node's own file; see Catalog
 
 
 class Catalog:
@@ -124,15 +125,18 @@ class Catalog:
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.tombstones: dict[str, Tombstone] = {}  # by part type ID
+        self.tombstones_by_access: dict[tuple[str, str], Tombstone] = {}  # by (credential ID, name)
         self.feature_level = 0
         self._removal_listeners: list[Callable[[str], object]] = []
         self.heads: dict[str, Head] = {}
         self.rollbacks: dict[str, Rollback] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
-        self.revoked_ids: set[str] = set()
+        self.revoked_ids: set[str] = set()  # of this catalog, and of every earlier one on this node
+        self.lost_revoked_ids: set[str] = set()  # those that a recovery or a rollback has dropped
         if (content := read_checked_file(path)) is not None:
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
+            self.revoked_ids = set(update.lost_revoked_ids)
             self.apply_update(update)
             self._seal = self._verify_update(update)
         self._saved_state, self._saved_revoked_ids = (self.position, self._seal), self.revoked_ids
@@ -167,6 +171,14 @@ class Catalog:
 
     def list_group(self, group: str | None) -> list[Member]:
         return [m for m in self.members.values() if group is not None and m.group == group]
+
+    def limit_credential(self, credential: Credential) -> Credential:
+        """Return `credential` without the part types that were deleted after it was issued."""
+        if credential.part_types is None or not self.tombstones_by_access:
+            return credential
+        key, ended = credential.credential_id, self.tombstones_by_access
+        names = tuple(name for name in credential.part_types if (key, name) not in ended)
+        return msgspec.structs.replace(credential, part_types=names)
 
     def create_update(self, known: Position) -> CatalogUpdate | None:
         """Return what a node at position `known` lacks."""
@@ -305,14 +317,23 @@ class Catalog:
         self.identity = decode_identity(self._records)
         previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)
         tombstones = self._decode_prefix(keys.TOMBSTONES, list[Tombstone]).values()
+        previous_tombstones = self.tombstones
         self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
+        if self.tombstones != previous_tombstones:
+            self.tombstones_by_access = {
+                (key, item.name): item
+                for item in self.tombstones.values()
+                for key in item.credential_ids
+            }
         level = self._records.get(keys.FEATURE_LEVEL)
         self.feature_level = int(level.value) if level else 0
         previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)
         self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
         self.rates = self._decode_prefix(keys.RATES, dict[str, float])
-        self.revoked_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
+        recorded_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
+        self.revoked_ids = self.revoked_ids | recorded_ids
+        self.lost_revoked_ids = self.revoked_ids - recorded_ids
         # A recovery supersedes its lost heads with higher numbers. Nothing else does.
         lost_names = {
             name
@@ -344,8 +365,11 @@ class Catalog:
     async def save_catalog(self) -> None:
         async with self._save_lock:
             state, revoked_ids = (self.position, self._get_seal()), self.revoked_ids
-            if self._saved_state != state and self.position > (0, 0):
-                content = msgspec.json.encode(self.create_update((0, 0)))
+            if self._saved_state != state and (update := self.create_update((0, 0))):
+                lost_ids = tuple(sorted(self.lost_revoked_ids))
+                content = msgspec.json.encode(
+                    msgspec.structs.replace(update, lost_revoked_ids=lost_ids)
+                )
                 await asyncio.to_thread(write_checked_file, self._path, content)
                 self._saved_state, self._saved_revoked_ids = state, revoked_ids
 

@@ -10,10 +10,11 @@ from typing import Any
 
 import msgspec
 
-from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Member, PartType, Problem, Tombstone
+from refbank.protocol.messages import Credential, Member, PartType, Problem, Tombstone
 from refbank.protocol.part_type_ids import create_replacement_error, is_later_id
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
@@ -174,6 +175,17 @@ class Coordinator:
             members = msgspec.json.encode(self.catalog.list_members())
             puts = {keys.MEMBERS: members, keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL}
             await self.write_catalog({keys.MEMBERS: 0}, puts)
+
+    def check_part_type_access(self, credential: Credential, name: str) -> None:
+        """Also refuse a credential that was issued for a deleted part type of that name."""
+        check_part_type_access(credential, name)
+        if tombstone := self.catalog.tombstones_by_access.get((credential.credential_id, name)):
+            if name not in self.catalog.part_types:
+                raise create_deletion_error(tombstone)
+            raise AuthenticationError(
+                f"the credential of {credential.subject!r} was issued for the deleted part_type_id="
+                f"{tombstone.part_type_id!r}; issue another for the new part_type={name!r}"
+            )
 
     async def find_part_type(self, name: str) -> PartType:
         """Return a part type from the catalog. Only its absence needs a quorum."""

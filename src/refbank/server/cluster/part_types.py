@@ -17,6 +17,7 @@ from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
 from refbank.protocol.part_type_ids import create_part_type_id, parse_generation
 from refbank.server.cluster import keys
+from refbank.server.cluster.administration import list_credentials
 from refbank.server.cluster.catalog import (
     Catalog,
     decode_head,
@@ -179,6 +180,12 @@ async def delete_part_type(
                 f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
                 "recover` first"
             )
+        ended_ids = {key for item in tombstones for key in item.credential_ids}
+        limited_ids = {
+            credential.credential_id
+            for credential in await list_credentials(coordinator)
+            if name in (credential.part_types or ()) and not credential.revoked
+        }
         tombstone = Tombstone(
             name=name,
             part_type_id=part_type_id,
@@ -186,6 +193,7 @@ async def delete_part_type(
             next_version=head.next_version if head else part_type.first_version,
             deleted_at=time.time(),
             deleted_by=deleted_by,
+            credential_ids=tuple(sorted(limited_ids - ended_ids)),
         )
         result = await coordinator.write_catalog(
             {k: snapshot.get_revision(k) for k in checked_keys},

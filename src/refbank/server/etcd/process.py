@@ -17,6 +17,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from refbank.errors import ConflictError, UnavailableError
+from refbank.protocol.config_files import read_text_file
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.failures import EtcdFailure, classify_exit
 from refbank.server.etcd.version import find_etcd_program
@@ -24,7 +25,7 @@ from refbank.server.identity.label import label_etcd_directory, load_identity
 from refbank.server.rejoin.state import EtcdOrigin
 from refbank.server.rejoin.stores import create_ssl_context
 from refbank.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, SOCKET_SCHEME, EtcdClient, Json
-from refbank.system.files import lock_directory
+from refbank.system.files import lock_directory, write_file_atomically
 
 ETCD_DIRECTORY_NAME = "etcd"
 # etcd requires the form HOST:PORT, and creates a socket of that name in its working directory.
@@ -76,6 +77,20 @@ def _create_cluster_token(config: NodeConfig, epoch: int) -> str:
     ).hexdigest()
 
 
+def _list_tls_arguments(config: NodeConfig, private_directory: Path) -> list[str]:
+    """Return those for outgoing connections. etcd cannot read a BOM, so it gets a decoded copy."""
+    arguments = []
+    for name, path in (
+        ("peer-cert-file", config.certificate),
+        ("peer-key-file", config.private_key),
+        ("peer-trusted-ca-file", config.ca_certificate),
+    ):
+        if (content := read_text_file(path).encode()) != path.read_bytes():
+            write_file_atomically(path := private_directory / name, content)
+        arguments.append(f"--{name}={path.absolute()}")
+    return arguments
+
+
 def _list_arguments(
     config: NodeConfig, directory: Path, origin: EtcdOrigin, epoch: int
 ) -> list[str]:
@@ -90,10 +105,6 @@ def _list_arguments(
         "initial-cluster": ",".join(f"{name}={url}" for name, url in origin.peer_urls.items()),
         "initial-cluster-state": origin.cluster_state,
         "initial-cluster-token": _create_cluster_token(config, epoch),
-        # For outgoing connections.
-        "peer-cert-file": config.certificate.absolute(),
-        "peer-key-file": config.private_key.absolute(),
-        "peer-trusted-ca-file": config.ca_certificate.absolute(),
         "pre-vote": "true",  # A returning member does not depose the leader.
         # The strict check refuses to replace one of five members while another is down.
         "strict-reconfig-check": "false",
@@ -195,6 +206,7 @@ async def start_etcd(
             *get_launcher_command(),
             Path(find_etcd_program(config)).absolute(),
             *_list_arguments(config, directory, origin, epoch),
+            *await asyncio.to_thread(_list_tls_arguments, config, socket_directory),
             *extra_arguments,
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,

@@ -203,6 +203,13 @@ class Membership:
                     f"removing node {node_id} would leave {name} without a majority: "
                     f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
                 )
+            has_absent_node = bool(node_ids - admitted_ids)
+            keeps_majority = is_majority(len(node_ids & admitted_ids), len(node_ids) + 1)
+            if is_needed and is_replaced and has_absent_node and not keeps_majority:
+                raise UnavailableError(
+                    f"replacing node {node_id} would leave {name} without a majority; first start "
+                    f"or remove {', '.join(sorted(node_ids - admitted_ids))}"
+                )
         # A node that is not admitted gives no redundancy that its removal could take away.
         if node_id in admitted_ids and not is_replaced:
             check_removal(members, removed, is_group_used=is_group_used)

@@ -1,0 +1,21 @@
+# Leads about the operator's tools
+
+Testers had these from reading, or had seen them once. "Read" means that the outcome was not run.
+
+| Lead | Outcome |
+| --- | --- |
+| After `restore --undelete`, the warning names the newest backup's time | Fixed (read): it names the time of the undeleted head |
+| An `add-node` whose response is lost leaves a member that `remove-node` does not know | [Fixed](bug-membership-commands-cannot-resume.md) |
+| With a company's `ca.crt` in the directory, `add-node` signs with the wrong key | Fixed there: refused before any change |
+| `renew-certificates` fails halfway if bundles were moved | Fixed (read): it and `rotate-secret` first name the missing bundle |
+| Commands for every part type may miss one | [Fixed](bug-stale-node-answers-for-the-cluster.md) |
+| Without `ca_certificate`, a restore skips the refusal of original bundles | [Fixed](bug-restore-drops-revocations.md): the signing keys are compared |
+| A removal during a secret rotation revokes nothing | [Fixed](bug-lost-scoring-node-not-revoked.md) |
+| `station import-calibration` as root | [Fixed](bug-recovery-as-root.md) |
+| Three orphaned withdrawals of 100,000 rows exceed etcd's request size | [Fixed](bug-orphan-restore-exceeds-transaction.md): batches are bounded by rows |
+| A recovery may lose an unmatched retraction, which waits for the catalog's periodic save | Read: each change triggers the save on every node, so only a loss of the store and all nodes within that write loses it. Such a retraction repeats one that a disaster lost, and is repeated again after the next |
+| With etcd below 3.4.16, a recovery reads the database without the log | Read: revocations and tails come from the catalog files and entry copies, stations resend held uploads, and an unlisted token can be revoked. A rejection of the last moment may be missed, and that upload is then screened again |
+| A name that is created, deleted and reused after the last backup gets its first ID back | Open. The backup equals that of a cluster which only created it, whose stations must resend. The manual says to create it with its last ID, which refuses the deleted one's stations |
+| A reader gets the rows of a retracted contribution | Read: as `openapi.json` says. A reader can export the versions that had those rows |
+| Shards of failed backups stay until a run succeeds | Read: true, but the command fails loudly, and the previous backup stays usable |
+| A new node under libfaketime was not up after 240 s | Seen again. The node had exited, since running `etcd --version` failed with EINVAL under that library. No hang |

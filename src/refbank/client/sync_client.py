@@ -16,12 +16,11 @@ import msgspec
 
 from refbank.client.async_client import AsyncClient
 from refbank.concurrency import create_event_loop, log_loop_error
-from refbank.errors import InvalidInputError, UnavailableError
+from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
 from refbank.protocol.heads import read_head_key
 from refbank.protocol.identity import ClusterIdentity
-from refbank.protocol.messages import Credential
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -126,9 +125,15 @@ class Client:
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
         return self._async_client.get_confirmation_time(part_type, version)
 
-    def get_credential(self) -> Credential:
-        """Return the credential that the token names. Nothing is verified."""
-        return read_claims(self._token)
+    def check_station_right(self, station_id: str) -> None:
+        """Raise AuthenticationError unless the token says that it may report as `station_id`."""
+        claims = read_claims(self._token)
+        if claims.role != "admin" and (claims.role, claims.subject) != ("station", station_id):
+            raise AuthenticationError(
+                f"the credential of {claims.role} {claims.subject!r} may not act as "
+                f"station_id={station_id!r}; correct station_id, or use the credential from "
+                f"`refbank credential create {station_id}`"
+            )
 
     def check_replica_right(self, part_type: str) -> None:
         """Raise AuthenticationError unless the token says that it may replicate `part_type`."""

@@ -10,8 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from refbank.errors import AuthenticationError, UnavailableError
-from refbank.protocol.messages import Credential
+from refbank.errors import UnavailableError
 from refbank.protocol.stations import (
     MAX_REPORT_BYTES,
     REPORT_INTERVAL_SECONDS,
@@ -20,19 +19,6 @@ from refbank.protocol.stations import (
 )
 
 logger = logging.getLogger(__name__)
-
-
-def check_report_right(credential: Credential, station_id: str) -> None:
-    """The status could never show a station whose reports the nodes refuse."""
-    if credential.role != "admin" and (credential.role, credential.subject) != (
-        "station",
-        station_id,
-    ):
-        raise AuthenticationError(
-            f"the credential of {credential.role} {credential.subject!r} may not act as "
-            f"station_id={station_id!r}; correct station_id, or use the credential from `refbank "
-            f"credential create {station_id}`"
-        )
 
 
 def truncate_report(report: StationReport) -> StationReport:

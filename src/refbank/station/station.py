@@ -40,7 +40,6 @@ from refbank.station.options import (
     validate_timeout,
 )
 from refbank.station.replica.status import ScoringMode
-from refbank.station.reports import check_report_right
 from refbank.station.results import StationState, Verdict
 from refbank.station.running_calls import RunningCalls
 from refbank.vectors import convert_to_rows, quote_shape
@@ -126,7 +125,7 @@ class Station:
             trust_stored_version=trust_stored_version,
             adopt_cluster_id=adopt_cluster_id,
         )
-        check_report_right(client.get_credential(), station_id)
+        client.check_station_right(station_id)  # Otherwise the status could never show it.
         self._clock, self._sync_lock = clock, threading.Lock()
         self._process_id, self._calls = os.getpid(), RunningCalls()
         self._components = Components(client, Path(state_directory).absolute(), options, clock)

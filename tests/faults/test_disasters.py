@@ -61,6 +61,10 @@ class Camera:
 
     def check_verdict(self):
         patches = np.concatenate([batch[:20] for batch in self.batches])
+        for start in range(0, len(patches), 12):
+            self.check_part(np.roll(patches, -start, axis=0)[:12])
+
+    def check_part(self, patches):
         verdict = self.station.inspect_part(patches, timeout_seconds=TIMEOUT_SECONDS)
         assert verdict.reason is None
         assert verdict.version >= self.version

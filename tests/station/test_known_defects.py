@@ -1,5 +1,7 @@
 """No part passes on a version or a threshold on which a registered defect would."""
 
+import shutil
+
 import pytest
 
 from refbank import errors
@@ -149,3 +151,88 @@ def test_registration_is_checked_and_a_corrupt_defect_blocks(scene, line, statio
         assert "corrupt" in reopened.inspect_part(scene.normal).reason
         reopened.add_known_defect(scene.defect, defect_id="scratch-17")
         assert reopened.inspect_part(scene.normal).outcome == "pass"
+
+
+def test_a_row_that_is_only_nearer_is_not_named_after_the_threshold_rose(scene, line, station):
+    normal_patch = scene.defect[:1].copy()
+    normal_patch[0, 2] = 0.01
+    scene.submit_vectors(station, normal_patch)
+    for distance in (0.495, 0.6):  # below and above the defect's score at its registration
+        parts = [scene.normal.copy() for _ in range(9)]
+        parts[0][0, 2] += distance
+        station.calibrate_threshold(parts, 0.1, exclude_outliers=False)
+        assert "review the recent contributions" in station.inspect_part(scene.normal).reason
+        assert station.get_state().known_defects[0].contribution_ids == []
+
+
+def test_an_override_ends_if_the_defect_failed_on_a_version_that_was_skipped(scene, line, station):
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.close()
+    line.retract_contribution(receipt)
+    line.publish_vectors(scene.defect)
+    with scene.open_station() as reopened:
+        assert reopened.inspect_part(scene.defect).outcome == "not_inspected"
+        line.wait_until(lambda: reopened.get_state().blocking_defect_ids)
+    with scene.open_station() as reopened:
+        assert not reopened.get_state().known_defects[0].is_overridden
+
+
+def test_an_override_lasts_while_another_contribution_has_covered_the_defect(scene, line, station):
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.close()
+    line.publish_vectors(scene.defect)
+    line.retract_contribution(receipt)
+    line.publish_vectors(line.sample_patches(1))
+    with scene.open_station() as reopened:
+        line.wait_until(lambda: reopened.inspect_part(scene.normal).outcome == "pass")
+        assert reopened.get_state().known_defects[0].is_overridden
+
+
+def test_an_import_ends_the_override_of_a_registered_defect(scene, line, station):
+    scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.export_calibration(path := line.directory / "saved.zip")
+    station.import_calibration(path)
+    assert station.inspect_part(scene.defect).outcome == "not_inspected"
+
+
+@pytest.mark.parametrize("remedy", ["add", "remove"])
+def test_a_lost_file_blocks_until_its_defect_is_added_or_removed(scene, line, station, remedy):
+    station.close()
+    shutil.rmtree(line.directory / "s1" / "known-defects")
+    with scene.open_station() as reopened:
+        assert reopened.get_state().blocking_defect_ids == ["scratch-17"]
+        assert "missing" in reopened.inspect_part(scene.normal).reason
+        if remedy == "add":
+            reopened.add_known_defect(scene.defect, defect_id="scratch-17")
+        else:
+            reopened.remove_known_defect("scratch-17")
+    with scene.open_station() as reopened:
+        assert reopened.inspect_part(scene.normal).outcome == "pass"
+
+
+def test_adding_a_defect_again_rewrites_its_lost_file(scene, line, station):
+    shutil.rmtree(line.directory / "s1" / "known-defects")
+    station.add_known_defect(scene.defect, defect_id="scratch-17")
+    station.close()
+    with scene.open_station() as reopened:
+        assert [state.is_corrupt for state in reopened.get_state().known_defects] == [False]
+
+
+def test_the_status_shows_a_line_that_many_defects_have_stopped(scene, line, station):
+    defect = scene.create_defect(-1, patch_count=5)
+    for index in range(25):
+        station.add_known_defect(defect, defect_id=f"{index:064}")
+    receipts = [
+        line.client.submit_contribution(
+            line.part_type, defect[[index]], station_id="x", sequence=index, skip_review=True
+        )
+        for index in range(5)
+    ]
+    scene.wait_for_version(station, max(map(line.client.wait_until_published, receipts)))
+    names = ["s1", *(receipt.contribution_id for receipt in receipts)]
+    expected = {f"{line.part_type}/{name}" for name in names}
+    line.wait_until(lambda: {p.subject for p in line.client.get_status().problems} >= expected)
+    assert line.list_problem_kinds() == ["known_defect_passes"]

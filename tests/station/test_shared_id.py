@@ -103,3 +103,14 @@ def test_the_residual_radius_bounds_a_station_that_withholds_everything(line):
     line.publish_vectors(rows[3:4])
     assert line.compute_distances(withheld).max() == 19
     assert_bound_holds(line, withheld)
+
+
+@pytest.mark.parametrize(("role", "subject"), [("station", "s2"), ("reader", "s1")])
+def test_a_credential_that_cannot_report_opens_no_station(cluster, line, role, subject):
+    line.create_part_type()
+    with (
+        cluster.create_client(line.client.create_credential(role, subject).token) as client,
+        pytest.raises(errors.AuthenticationError, match="may not act as station_id='s1'"),
+    ):
+        line.open_station(client=client).close()
+    assert not (line.directory / "s1").exists()

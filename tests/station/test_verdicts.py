@@ -116,11 +116,12 @@ def test_a_truncated_part_can_fail_but_never_passes(line, station):
 def test_the_calibration_is_durable_unless_its_parts_are_corrupt(line, station):
     calibration = station.calibrate_threshold(line.sample_parts(99))
     station.close()
-    part = line.export_bank()
+    part = line.export_bank()[:20]
     with line.open_station() as reopened:
         assert reopened.inspect_part(part).threshold == calibration.threshold
     (path,) = (line.directory / "s1").glob("*.parts")
-    path.write_bytes(path.read_bytes()[:-4] + b"\xff" * 4)
+    for copy_path in path.parent.glob(f"{path.stem}.*"):
+        copy_path.write_bytes(copy_path.read_bytes()[:-4] + b"\xff" * 4)
     with line.open_station() as reopened:
         assert reopened.inspect_part(part).outcome == "not_inspected"
 

@@ -1,0 +1,128 @@
+"""A calibration on a bank that lacks many kinds of normal patch is refused, or reported."""
+
+import numpy as np
+import pytest
+
+from refbank import errors
+from refbank.simulation.mixture import DIMENSION, Mixture
+from refbank.station.state_files import read_state_file, write_state_file
+
+KINDS = np.random.default_rng(0).normal(0, 1, (300, 32))
+
+
+class Product:
+    """Each part has 98 patches of 10 common kinds, and 2 patches of the 290 rare kinds."""
+
+    def __init__(self, line, approved_count, capacity=100_000):
+        self._line, self._rng = line, np.random.default_rng(1)
+        line.client.create_part_type(line.part_type, dimension=32, capacity=capacity)
+        line.publish_vectors(np.concatenate(self.sample_parts(approved_count)))
+
+    def sample_patches(self, kinds):
+        return (KINDS[kinds] + self._rng.normal(0, 0.1, (len(kinds), 32))).astype(np.float32)
+
+    def sample_parts(self, count):
+        rare_kinds = self._rng.integers(10, len(KINDS), (count, 2))
+        return [self.sample_patches([*np.arange(98) % 10, *kinds]) for kinds in rare_kinds]
+
+    def sample_defects(self, count):
+        parts = self.sample_parts(count)
+        for part in parts:
+            part[0, 0] += 3
+        return parts
+
+    def approve_all_kinds(self):
+        return self._line.publish_vectors(self.sample_patches(np.arange(1500) % len(KINDS)))
+
+
+@pytest.mark.parametrize("approved_count", [1, 100, 350])
+@pytest.mark.parametrize("exclude_outliers", [True, False])
+def test_a_new_calibration_is_refused_until_the_bank_has_grown(
+    line, approved_count, exclude_outliers
+):
+    product = Product(line, approved_count)
+    parts = product.sample_parts(99)
+    with line.open_station() as station:
+        with pytest.raises(errors.InvalidInputError, match=r"Approve more.*allow_young_bank=True"):
+            station.calibrate_threshold(parts, exclude_outliers=exclude_outliers)
+        assert station.get_state().calibration is None
+        product.approve_all_kinds()
+        station.calibrate_threshold(parts, exclude_outliers=exclude_outliers)
+        assert station.inspect_part(*product.sample_defects(1)).outcome == "fail"
+
+
+def test_stained_parts_are_not_taken_for_a_young_bank(line):
+    product = Product(line, 10)
+    product.approve_all_kinds()
+    with line.open_station() as station:
+        parts = product.sample_defects(20) + product.sample_parts(80)
+        assert station.calibrate_threshold(parts).outlier_indices[:20] == list(range(20))
+
+
+def test_a_full_bank_with_one_row_of_each_kind_is_not_young(line):
+    product = Product(line, 10, capacity=len(KINDS) + 50)
+    product.approve_all_kinds()
+    with line.open_station() as station:
+        station.calibrate_threshold(product.sample_parts(99))
+        assert station.inspect_part(*product.sample_defects(1)).outcome == "fail"
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_a_bank_without_a_third_row_calibrates(line_on_each_path, row_count):
+    line = line_on_each_path
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(row_count))
+    with line.open_station() as station:
+        station.wait_until_ready()
+        assert station.calibrate_threshold(line.sample_parts(19), 0.05).threshold < 2
+
+
+@pytest.mark.parametrize("origin", ["upgrade", "import"])
+def test_a_stored_calibration_keeps_working_is_reported_and_recovers(line_on_each_path, origin):
+    line = line_on_each_path
+    product, export_path = Product(line, 350), line.directory / "saved.zip"
+    with line.open_station() as station:
+        station.wait_until_ready()
+        calibration = station.calibrate_threshold(product.sample_parts(99), allow_young_bank=True)
+        station.export_calibration(export_path)
+    assert calibration.has_young_bank and calibration.expected_reject_rate > 0.1
+    stored = read_state_file(path := line.directory / "s1" / "calibration", list)
+    del stored[0]["has_young_bank"]  # as release 0.4.0 stores it
+    write_state_file(path, stored)
+    with line.open_station(directory_name={"upgrade": "s1", "import": "new"}[origin]) as station:
+        station.wait_until_ready()
+        if origin == "import":
+            station.import_calibration(export_path)
+        approved_part = line.export_bank()[:100]
+        assert station.inspect_part(approved_part).outcome == "pass"
+        line.wait_until(lambda: station.get_state().calibration.has_young_bank)
+        line.wait_until(lambda: line.list_problem_kinds() == ["station_young_bank"])
+        version = product.approve_all_kinds()
+        line.wait_until(lambda: station.inspect_part(approved_part).calibration_version == version)
+        calibration = station.get_state().calibration
+        assert calibration.has_young_bank is False and calibration.expected_reject_rate <= 0.02
+        line.wait_until(lambda: "station_young_bank" not in line.list_problem_kinds())
+
+
+@pytest.mark.parametrize(
+    ("profile", "young_counts", "mature_count"),
+    [("clustered", [60, 125], 250), ("isotropic", [1], 15)],
+)
+def test_the_public_workloads_calibrate_once_defects_are_detected(
+    line, profile, young_counts, mature_count
+):
+    mixture, approved_count = Mixture(profile, 0, 74), 0
+    parts = [mixture.sample_image(0, 1000 + index) for index in range(99)]
+    line.client.create_part_type(line.part_type, dimension=DIMENSION, capacity=1_000_000)
+    with line.open_station() as station:
+        for count in [*young_counts, mature_count]:
+            indices, approved_count = range(approved_count, count), count
+            line.publish_vectors(np.concatenate([mixture.sample_image(0, i) for i in indices]))
+            if count in young_counts:
+                with pytest.raises(errors.InvalidInputError, match="too young"):
+                    station.calibrate_threshold(parts, timeout_seconds=180)
+        station.calibrate_threshold(parts, timeout_seconds=180)
+        defects = (mixture.sample_image(0, 2000 + index, 5) for index in range(50))
+        outcomes = [station.inspect_part(part, timeout_seconds=180).outcome for part in defects]
+    line.client.delete_part_type(line.part_type)
+    assert outcomes.count("fail") >= 20

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from refbank.concurrency import retry_with_backoff
 from refbank.errors import (
+    AuthenticationError,
     ForeignClusterError,
     InvalidInputError,
     OverloadedError,
@@ -22,7 +23,7 @@ from refbank.protocol.node_health import (
     Channel,
     NodeHealth,
 )
-from refbank.protocol.transport import EndpointError, NodeUnreachableError
+from refbank.protocol.transport import EndpointError, ForeignKeyError, NodeUnreachableError
 
 T = TypeVar("T")
 
@@ -36,7 +37,7 @@ def select_error(errors: Sequence[RefbankError]) -> RefbankError:
         key=lambda error: (
             isinstance(error, OverloadedError),
             not isinstance(error, NodeUnreachableError),
-            isinstance(error, ForeignClusterError),
+            isinstance(error, ForeignClusterError | ForeignKeyError),
             not isinstance(error, EndpointError),
         ),
     )
@@ -133,6 +134,8 @@ async def retry_until_timeout(
 
     def select_delay(error: Exception, previous_seconds: float) -> float:
         nonlocal last_error
+        if isinstance(error, ForeignKeyError):
+            raise AuthenticationError(str(error)) from None
         if isinstance(error, EndpointError):  # from every endpoint that was tried
             raise InvalidInputError(str(error)) if error.status == 413 else error
         is_overloaded = isinstance(error, OverloadedError)

@@ -78,6 +78,10 @@ class EndpointError(NodeUnreachableError):
         self.status = status
 
 
+class ForeignKeyError(errors.AuthenticationError, EndpointError):
+    """A node with another key refused the token. Other endpoints may belong to its cluster."""
+
+
 class ForeignNodeError(errors.ForeignClusterError, NodeUnreachableError):
     """A node of another cluster answered. Callers fail over as if it had not."""
 
@@ -211,6 +215,7 @@ class Transport:
         """
         self._is_node, self.no_quorum_reported_at = is_node, -math.inf
         self._guard, self._public_key = guard, public_key
+        self.unconfirmed_identity: ClusterIdentity | None = None  # withheld from `guard`
         self._token, self.ca_certificate = token, ca_certificate
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
@@ -240,8 +245,22 @@ class Transport:
         elif NO_QUORUM_HEADER in response.headers:
             self.no_quorum_reported_at = time.monotonic()
         key, header = self._public_key, response.headers.get(CLUSTER_HEADER, "")
+        is_refused = response.status == errors.AuthenticationError.http_status
+        is_first = not self._is_node and self._guard is not None and not self._guard.cluster_id
+        # A client joins only a cluster that has its token's key, or that accepts its token.
+        if key and observed and is_first and not verify_identity(key, header):
+            if is_refused:
+                try:
+                    await _raise_for_status(url, response)
+                except errors.AuthenticationError as error:
+                    raise ForeignKeyError(str(error)) from None
+            is_accepted = response.status < 300 and not response.url.path.endswith("/health")
+            if not is_accepted and not observed.ancestors:
+                self.unconfirmed_identity = observed
+                await _raise_for_status(url, response)
+                return
         if key and observed and observed.ancestors and not verify_identity(key, header):
-            if response.status == errors.AuthenticationError.http_status:  # It has another key.
+            if is_refused:  # It has another key.
                 await _raise_for_status(url, response)
             raise NodeUnreachableError(f"{url} claims a restore that the cluster has not signed")
         # A proxy, or a node that has not joined a cluster yet, answers 5xx without an identity.

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
 
@@ -57,8 +57,12 @@ class BaseCalls:
     ) -> ClusterIdentity:
         """Like `get_cluster_identity`, after one request to any node. Needs no quorum."""
         await self._connection.request_bytes("GET", "/health", timeout_seconds)
-        assert self.cluster_identity is not None  # The transport refuses an answer without one.
-        return self.cluster_identity
+        if self.cluster_identity is None:  # Prefer a cluster that accepts the token.
+            with contextlib.suppress(AuthenticationError):
+                await self._connection.request_bytes("GET", "/v1/part-types", timeout_seconds)
+        identity = self.cluster_identity or self._connection.transport.unconfirmed_identity
+        assert identity is not None  # The transport refuses an answer without one.
+        return identity
 
     async def close(self) -> None:
         await self._connection.close()

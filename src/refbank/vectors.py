@@ -89,6 +89,11 @@ def reshape_to_rows(
 ) -> NDArray[Any]:
     """Check the dtype and shape of `array` and return it with shape (row_count, dimension)."""
     values = convert_to_array(array, name)
+    if values.dtype == np.dtype("V2"):
+        raise InvalidInputError(
+            f"{name} has dtype V2, which is how NumPy saves bfloat16; save it as float32, or "
+            "convert it with: (array.view('<u2').astype('<u4') << 16).view('<f4')"
+        )
     if values.dtype.kind not in "fiu":
         raise InvalidInputError(f"{name} has dtype {values.dtype}; expected real numbers")
     _check_dimension(values.shape, dimension, name)

@@ -90,6 +90,40 @@ def test_one_of_several_arrays_must_be_named(admin_cli, empty_part_type, admin_c
     np.testing.assert_array_equal(admin_client.export_vectors(empty_part_type), ROWS)
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("0,1,2\n.5,4,3\n", [[0.5, 4, 3]]),
+        ('"0","1"\r\n"7","4"\r\n', [[7, 4]]),
+        ("1.5,nan\n7,4\n", [[1.5, np.nan], [7, 4]]),
+        ("1,2\n0,1\n", [[1, 2], [0, 1]]),
+    ],
+)
+def test_the_conversion_of_a_csv_file_skips_exactly_its_header(
+    tmp_path, monkeypatch, text, expected
+):
+    monkeypatch.chdir(tmp_path)
+    Path("in.csv").write_text(text)
+    with pytest.raises(InvalidInputError) as error:
+        read_array(Path("in.csv"))
+    exec(re.search(r"CSV.*with: (.*\)\))\.", str(error.value))[1], {"numpy": np})
+    np.testing.assert_array_equal(np.load("bank.npy"), np.array(expected, float), strict=True)
+
+
+def test_the_conversion_of_a_bfloat16_file_works(admin_cli, empty_part_type):
+    np.save("in.npy", np.full((2, 16), 0x3FC0, "<u2").view("V2"))
+    message = admin_cli.read_error("contribute", empty_part_type, "in.npy")
+    expression = re.search(r"bfloat16.*with: (.*)", message)[1]
+    np.testing.assert_array_equal(eval(expression, {"array": np.load("in.npy")}), 1.5)
+
+
+def test_a_larger_residual_radius_for_a_known_file_is_refused(admin_cli, empty_part_type):
+    np.save("in.npy", ROWS)
+    arguments = "contribute", empty_part_type, "in.npy", "--residual-radius"
+    admin_cli.read_text(*arguments, "0")
+    assert "already has residual_radius=0" in admin_cli.read_error(*arguments, "40")
+
+
 def test_exports_are_private(admin_cli, published_bank):
     Path("old.npy").touch(0o644)
     admin_cli.read_text("export", "published", "old.npy", "--vector-ids", "new.npy")

@@ -26,6 +26,7 @@ from refbank.client.async_client import AsyncClient
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.sync_client import Client
 from refbank.errors import (
+    ConflictError,
     ContributionRejectedError,
     InvalidInputError,
     NotFoundError,
@@ -182,13 +183,19 @@ def contribute_file(
         version = None
         if wait:
             version = _wait_with_progress(client, receipts, timeout_seconds, progress)
-        retracted_ids = [
-            receipt.contribution_id
-            for receipt in receipts
-            if client.get_contribution(part_type, receipt.contribution_id).retraction
-        ]
-    for contribution_id in retracted_ids:
-        print(f"warning: contribution {contribution_id} is retracted for good", file=sys.stderr)
+        records = {
+            r.contribution_id: client.get_contribution(part_type, r.contribution_id)
+            for r in receipts
+        }
+    for contribution_id, record in records.items():
+        if record.retraction:
+            print(f"warning: contribution {contribution_id} is retracted for good", file=sys.stderr)
+        elif record.residual_radius < residual_radius < UNKNOWN_RESIDUAL_RADIUS:
+            raise ConflictError(
+                f"contribution {contribution_id} already has residual_radius="
+                f"{record.residual_radius:g}; to record {residual_radius:g}, pass another "
+                "--station-id"
+            )
     if as_json:
         print_json({"receipts": receipts, "version": version})
         return

@@ -11,6 +11,7 @@ _TORCH_LEGACY_MAGIC = b"\x80\x02\x8a\x0al\xfc\x9cF\xf9 j\xa8P\x19"
 # A type code of four letters, and the dimension as int32.
 _FAISS_MAGIC = re.compile(rb"I(x[A-Z]\w|w[A-Z]\w|v[A-Z]\w|[HN][NS]\w).[\0-\x10]\0\0", re.DOTALL)
 _NUMBER_TABLE = re.compile(r"^[ \t\"]*[-+]?\.?\d[-+.\deE\" ]*([,;\t ])[-+.\deE\",;\t ]*\r?$", re.M)
+_NUMBER = re.compile(r"[-+]?\.?\d[-+.\deE]*")
 _TEXT_SAMPLE_BYTES = 2**18
 _PICKLE_WARNING = "which can run code when it is loaded"
 
@@ -28,6 +29,18 @@ def _describe_torch_file(path: Path, is_checkpoint: bool) -> str:
         f"numpy.save('bank.npy', {load}.detach().float().numpy()). "
         "If it holds a dictionary or a model, select the tensor first"
     )
+
+
+def _count_header_lines(text: str, match: re.Match[str], delimiter: str | None) -> int:
+    """`match` is the first line with only numbers. A row with a missing value is no header."""
+    for index, line in enumerate(lines := text[: match.end()].split("\n")):
+        cells = [cell for item in line.split(delimiter) if (cell := item.strip(' "\r'))]
+        # pandas names the columns 0, 1, 2 and so on.
+        if index == 0 and cells == list(map(str, range(len(cells)))):
+            continue
+        if any(map(_NUMBER.fullmatch, cells)) and not line.startswith("#"):
+            return index
+    return len(lines)
 
 
 def describe_archive(path: Path, names: Sequence[str], pickled: bytes) -> str:
@@ -56,7 +69,8 @@ def describe_file(path: Path, content: memoryview) -> str:
         delimiter = next((character for character in ";\t," if character in match[0]), None)
         return (
             f"CSV text; convert it with: numpy.save('bank.npy', numpy.loadtxt({str(path)!r}, "
-            f"delimiter={delimiter!r}, skiprows={text.count(chr(10), 0, match.start())}, "
-            f"encoding={encoding!r}, ndmin=2)). Remove any index column, and use decimal points"
+            f"delimiter={delimiter!r}, skiprows={_count_header_lines(text, match, delimiter)}, "
+            f"encoding={encoding!r}, quotechar='\"', ndmin=2)). Remove any index column, and use "
+            "decimal points. Check that skiprows is the number of header lines"
         )
     return "not a .npy, .npz or safetensors file; write JSON or other data with numpy.save"

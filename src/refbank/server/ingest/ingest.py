@@ -217,6 +217,16 @@ class Ingest:
             await self.held_writer.delete_held_blob(held)
         return receipt
 
+    async def _reserve_sequence(self, snapshot: TransactionResult, upload: Upload) -> bool:
+        """Keep other vectors from a duplicate's sequence. False if `snapshot` is outdated."""
+        key = keys.format_reservation_key(self._name, upload.station_id, upload.sequence)
+        checked_keys = [key, self._head_key, *_list_tail_keys(upload)]
+        result = await self._coordinator.transact(
+            conditions={k: snapshot.get_revision(k) for k in checked_keys},
+            puts={key: upload.contribution_id.encode()},
+        )
+        return result.succeeded
+
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, screening = self._archive, None, None
@@ -234,6 +244,9 @@ class Ingest:
                 screening = Screening(await screen.find_hold_reason(upload, vectors))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
+                is_new_sequence = decision.sequence != upload.sequence and not known.reserving_id
+                if is_new_sequence and not await self._reserve_sequence(snapshot, upload):
+                    continue
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
                 await self.replicate_tail_entry(snapshot, retraction_key, entry_key)
                 return decision

@@ -283,12 +283,20 @@ OPERATIONS = {
         part_types.RestoreQuery,
     ),
     "resize_part_type": Operation(
-        "Change the capacity. Every later version has it, and one is published at once.",
+        "Change the capacity, and publish a version with it. The bank must fit on the disks.",
         messages.PartType,
         messages.CapacityRequest,
+        part_types.ChangeQuery,
     ),
-    "retire_part_type": Operation("Stop uploads and scoring; keep all data.", messages.PartType),
-    "reactivate_part_type": Operation("Undo a retirement.", messages.PartType),
+    "retire_part_type": Operation(
+        "Stop uploads and scoring; keep all data.", messages.PartType, query=part_types.ChangeQuery
+    ),
+    "reactivate_part_type": Operation(
+        "Undo a retirement.", messages.PartType, query=part_types.ChangeQuery
+    ),
+    "get_part_type_revision": Operation(
+        "Return the revision that a change of this name can require.", int
+    ),
     "delete_part_type": Operation(
         "Delete a part type with all of its data, for good.",
         messages.Tombstone,

@@ -82,7 +82,9 @@ def test_every_operation_answers_as_described(
             call(operation_id)
     call("get_part_type", **door, expected_status=404)
     call("create_part_type", {"dimension": 16, "capacity": 20}, **door)
+    revision = call("get_part_type_revision", **door)
     call("configure_part_type", {"replica_count": 4}, **door)
+    call("retire_part_type", **door, revision=revision, expected_status=409)
     for sequence in (1, 2):
         rows = encode_npy(create_rows(50, sequence))
         receipt = call("submit_contribution", rows, **door, station_id="s1", sequence=sequence)

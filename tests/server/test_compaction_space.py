@@ -8,7 +8,11 @@ import numpy as np
 import pytest
 
 from refbank.banks.compaction import needs_compaction
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.errors import ConflictError
+from refbank.server.cluster.part_types import update_part_type
 from refbank.server.merging.compaction_space import DiskReservations, SpaceRequest
+from refbank.server.merging.publication import Publication
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -96,3 +100,44 @@ def test_versions_are_published_while_a_compaction_waits_for_space(tmp_path, ful
         while list_bases(publish_rows(1)) & first_bases:
             pass
         assert list_problems() == []
+
+
+def test_a_resize_that_does_not_fit_is_refused(tmp_path, create_rows):
+    (tmp_path / "sitecustomize.py").write_text(SITE_MODULE)
+    environment = {"PYTHONPATH": str(tmp_path), "FULL_DISK_MARKER": str(tmp_path / "full")}
+    with LocalCluster(tmp_path / "cluster", 1, environment=environment) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", 16, 100)
+        receipt = client.submit_contribution(
+            "door", create_rows(300, 0), station_id="s", sequence=1
+        )
+        client.wait_until_published(receipt)
+        (tmp_path / "full").touch()
+        with pytest.raises(ConflictError, match="capacity=200 does not fit: on node-0"):
+            client.resize_part_type("door", 200)
+        assert client.get_part_type("door", from_quorum=True).capacity == 100
+        assert client.resize_part_type("door", 50).row_count == 50
+        (tmp_path / "full").unlink()
+        assert client.resize_part_type("door", 200).row_count == 200
+
+
+async def test_uploads_are_published_with_the_old_capacity_until_a_resize_fits(nodes, monkeypatch):
+    await nodes[0].submit_rows(1)
+    old_capacity = (await nodes[0].publish_version()).capacity
+    merge_tail, capacities, error = Publication._merge_tail, [], InsufficientSpaceError()
+
+    async def merge_with_limited_space(self, tail):
+        self._services.space.reserve_bank.side_effect = error
+        draft = await merge_tail(self, tail)
+        capacities.append(self._part_type.capacity)
+        return draft
+
+    monkeypatch.setattr(Publication, "_merge_tail", merge_with_limited_space)
+    await nodes[0].submit_rows(2)
+    await nodes[0].publish_version()
+    assert nodes[0].catalog.heads["p"].is_resize_postponed
+    error = None
+    await update_part_type(nodes[0].coordinator, nodes[0].archive.part_type, capacity=1000)
+    await nodes[0].publish_version()
+    assert capacities == [old_capacity, 1000]
+    assert not nodes[0].catalog.heads["p"].is_resize_postponed

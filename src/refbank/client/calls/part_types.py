@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import time
-from typing import Any, TypeVar
 
 from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.scoring import ScoringCalls
@@ -22,19 +21,42 @@ from refbank.protocol.messages import (
     PartTypeSettings,
     Tombstone,
 )
-
-T = TypeVar("T")
+from refbank.protocol.transport import Query
 
 RESIZE_TIMEOUT_SECONDS = 3600.0
 _POLL_SECONDS = 0.25
 
 
 class PartTypeCalls(ScoringCalls, VersionCalls):
+    async def _read_revision(self, name: str, timeout_seconds: float) -> int | None:
+        try:
+            return await self._request("GET", format_path(name, "revision"), int, timeout_seconds)
+        except NotFoundError:  # The node runs release 0.4.0.
+            return None
+
     async def _request_change(
-        self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any
-    ) -> T:
-        with explain_missing_endpoint():
-            return await self._request(method, path, response_type, timeout_seconds, **options)
+        self,
+        name: str,
+        method: str,
+        path: str,
+        timeout_seconds: float,
+        message: object = None,
+        query: Query | None = None,
+    ) -> PartType:
+        """Name the part type's revision, so that an abandoned attempt undoes no later change."""
+        deadline = time.monotonic() + timeout_seconds
+        revision = await self._read_revision(name, timeout_seconds)
+        while True:
+            query = {**(query or {}), "revision": revision}
+            seconds = max(round(deadline - time.monotonic(), 1), _POLL_SECONDS)
+            try:
+                with explain_missing_endpoint():
+                    return await self._request(
+                        method, path, PartType, seconds, message=message, query=query
+                    )
+            except ConflictError:
+                if revision == (revision := await self._read_revision(name, seconds)):
+                    raise
 
     async def create_part_type(
         self,
@@ -64,8 +86,8 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             shard_count=shard_count,
         )
         query = {"is_restored": int(is_restored), "restored_id": restored_id}
-        return await self._request(
-            "PUT", format_path(name), PartType, timeout_seconds, message=message, query=query
+        return await self._request_change(
+            name, "PUT", format_path(name), timeout_seconds, message, query
         )
 
     async def get_part_type(
@@ -99,9 +121,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         timeout_seconds: float = TIMEOUT,
     ) -> PartType:
         path, query = format_path(name, "settings"), {"is_restored": int(is_restored)}
-        return await self._request(
-            "PUT", path, PartType, timeout_seconds, message=settings, query=query
-        )
+        return await self._request_change(name, "PUT", path, timeout_seconds, settings, query)
 
     async def resize_part_type(
         self, name: str, capacity: int, *, timeout_seconds: float = RESIZE_TIMEOUT_SECONDS
@@ -114,7 +134,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message = create_message(CapacityRequest, capacity=capacity)
         path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds
         seconds = min(timeout_seconds, TIMEOUT)
-        part_type = await self._request_change("PUT", path, PartType, seconds, message=message)
+        part_type = await self._request_change(name, "PUT", path, seconds, message)
         min_seconds = seconds
         while True:
             seconds = max(round(deadline - time.monotonic()), min_seconds)
@@ -142,7 +162,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
     async def retire_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
         """Stop uploads and scoring, and unload the bank. All stored data stays."""
         return await self._request_change(
-            "PUT", format_path(name, "retirement"), PartType, timeout_seconds
+            name, "PUT", format_path(name, "retirement"), timeout_seconds
         )
 
     async def reactivate_part_type(
@@ -150,7 +170,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
     ) -> PartType:
         """Undo `retire_part_type`."""
         path = format_path(name, "retirement")
-        return await self._request_change("DELETE", path, PartType, timeout_seconds)
+        return await self._request_change(name, "DELETE", path, timeout_seconds)
 
     async def delete_part_type(
         self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
@@ -165,9 +185,10 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             )
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id}
-        return await self._request_change(
-            "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
-        )
+        with explain_missing_endpoint():
+            return await self._request(
+                "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
+            )
 
     async def list_deleted_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[Tombstone]:
         """Return the tombstones from a quorum, oldest first."""

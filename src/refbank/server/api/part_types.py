@@ -25,7 +25,11 @@ from refbank.server.cluster import part_types
 from refbank.server.node import Node
 
 
-class RestoreQuery(msgspec.Struct, frozen=True):
+class ChangeQuery(msgspec.Struct, frozen=True):
+    revision: int | None = None  # If the part type has another one, nothing is changed.
+
+
+class RestoreQuery(ChangeQuery, frozen=True):
     is_restored: bool = False  # The names come from a backup, so they may differ only by case.
 
 
@@ -51,10 +55,10 @@ class PartTypeApi:
 
     def list_endpoints(self) -> list[Endpoint]:
         changes = [
+            ("GET", PART_TYPE + "/revision", self.get_part_type_revision),
             ("PUT", PART_TYPE, self.create_part_type),
             ("DELETE", PART_TYPE, self.delete_part_type),
             ("PUT", PART_TYPE + "/settings", self.configure_part_type),
-            ("PUT", PART_TYPE + "/capacity", self.resize_part_type),
             ("PUT", PART_TYPE + "/retirement", self.retire_part_type),
             ("DELETE", PART_TYPE + "/retirement", self.reactivate_part_type),
             ("POST", "/v1/restore/tombstones", self.restore_tombstone),
@@ -63,6 +67,9 @@ class PartTypeApi:
             Endpoint("GET", "/v1/part-types", self.list_part_types, EVERYONE),
             Endpoint("GET", PART_TYPE, self.get_part_type, EVERYONE),
             Endpoint("GET", "/v1/deleted-part-types", self.list_deleted_part_types, READERS),
+            Endpoint(
+                "PUT", PART_TYPE + "/capacity", self.resize_part_type, ADMINISTRATORS, "group"
+            ),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
         ]
 
@@ -91,6 +98,10 @@ class PartTypeApi:
         response.headers[GROUP_URLS_HEADER] = " ".join(member.url for member in group)
         return response
 
+    async def get_part_type_revision(self, request: web.Request) -> web.Response:
+        name = request.match_info["part_type"]
+        return create_json_response(await part_types.read_revision(self._coordinator, name))
+
     async def create_part_type(self, request: web.Request) -> web.Response:
         name, query = (
             request.match_info["part_type"],
@@ -99,7 +110,9 @@ class PartTypeApi:
         message = await read_message(request, PartTypeRequest)
         restored_id = (query.restored_id or name) if query.is_restored else None
         return create_json_response(
-            await part_types.create_part_type(self._coordinator, name, message, restored_id)
+            await part_types.create_part_type(
+                self._coordinator, name, message, restored_id, query.revision
+            )
         )
 
     async def _find_part_type(self, request: web.Request) -> PartType:
@@ -111,7 +124,11 @@ class PartTypeApi:
         part_type = await self._find_part_type(request)
         query = parse_parameters(request.query, RestoreQuery)
         updated = await part_types.configure_part_type(
-            self._coordinator, part_type, settings, is_restored=query.is_restored
+            self._coordinator,
+            part_type,
+            settings,
+            is_restored=query.is_restored,
+            revision=query.revision,
         )
         return create_json_response(updated)
 
@@ -120,11 +137,16 @@ class PartTypeApi:
     ) -> web.Response:
         part_type = await self._find_part_type(request)
         await self._node.feature_level.require_upgraded_members(f"{action} a part type")
-        updated = await part_types.update_part_type(self._coordinator, part_type, **changes)
+        revision = parse_parameters(request.query, ChangeQuery).revision
+        updated = await part_types.update_part_type(
+            self._coordinator, part_type, revision, **changes
+        )
         return create_json_response(updated)
 
     async def resize_part_type(self, request: web.Request) -> web.Response:
         capacity = (await read_message(request, CapacityRequest)).capacity
+        archive = await self._node.archives.open_archive((await self._find_part_type(request)).name)
+        await self._node.compaction_space.check_capacity(archive, capacity)
         return await self._update_part_type(request, "resize", capacity=capacity)
 
     async def retire_part_type(self, request: web.Request) -> web.Response:

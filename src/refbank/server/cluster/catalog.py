@@ -46,6 +46,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     retracted_version: int | None = None  # as in HeadStatement
     retraction_budget: int | None = None  # of the next version; see retraction_budget.py
     deferred_retraction_count: int = 0  # They stay in the tail.
+    is_resize_postponed: bool = False  # The larger bank did not fit on a disk.
 
 
 class Rollback(msgspec.Struct, frozen=True, kw_only=True):

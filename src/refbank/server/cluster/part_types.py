@@ -26,10 +26,29 @@ from refbank.server.cluster.catalog import (
 )
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
+from refbank.storage.metadata import TransactionResult
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
 
 logger = logging.getLogger(__name__)
+
+
+def _list_revision_keys(name: str) -> list[str]:
+    return [keys.PART_TYPES + name, keys.TOMBSTONES + name]
+
+
+def _get_revision(snapshot: TransactionResult, name: str) -> int:
+    return max(map(snapshot.get_revision, _list_revision_keys(name)))
+
+
+async def read_revision(coordinator: Coordinator, name: str) -> int:
+    """Return a number that changes with each creation, change and deletion of `name`."""
+    reads = _list_revision_keys(validate_name(name, "part_type"))
+    return _get_revision(await coordinator.transact(reads=reads), name)
+
+
+def _create_revision_error(name: str, revision: int | None) -> ConflictError:
+    return ConflictError(f"part_type={name!r} has changed since revision={revision}")
 
 
 def _choose_group(catalog: Catalog) -> str:
@@ -55,7 +74,11 @@ def _select_identity(
 
 
 async def create_part_type(
-    coordinator: Coordinator, name: str, request: PartTypeRequest, restored_id: str | None = None
+    coordinator: Coordinator,
+    name: str,
+    request: PartTypeRequest,
+    restored_id: str | None = None,
+    revision: int | None = None,
 ) -> PartType:
     """A restored name is not new, so it may differ from another only by case."""
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
@@ -69,6 +92,8 @@ async def create_part_type(
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
     snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
     while (existing := decode_part_type(snapshot.records, name)) is None:
+        if revision not in (None, _get_revision(snapshot, name)):
+            raise _create_revision_error(name, revision)
         catalog.apply_snapshot(snapshot.records)
         if restored_id is None:
             check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
@@ -93,23 +118,32 @@ async def create_part_type(
 
 
 async def update_part_type(
-    coordinator: Coordinator, part_type: PartType, **changes: Any
+    coordinator: Coordinator, part_type: PartType, revision: int | None = None, **changes: Any
 ) -> PartType:
     """Set fields of `part_type`, and keep concurrent changes to the others.
 
+    With `revision`, a request that arrives after a later change does not undo that.
+
     A new capacity rewrites the pending key. That fails the commit of a running merge, so every
-    version that is committed afterwards has the new capacity.
+    version that is committed afterwards has the new capacity, if that bank fits on the disks.
     """
     name = part_type.name
     coordinator = FencedCoordinator(coordinator, name, part_type.part_type_id)
     key, pending_key = keys.PART_TYPES + name, keys.PENDING + name
     while True:
-        snapshot = await coordinator.transact(reads=[key, keys.HEADS + name, pending_key])
+        reads = [*_list_revision_keys(name), keys.HEADS + name, pending_key]
+        snapshot = await coordinator.transact(reads=reads)
         if (current := decode_part_type(snapshot.records, name)) is None:
             raise NotFoundError(f"part_type={name!r} does not exist")
         updated = msgspec.structs.replace(current, **changes)
+        if revision not in (None, _get_revision(snapshot, name)):
+            if updated != current:
+                raise _create_revision_error(name, revision)
+            return current
+        head = decode_head(snapshot.records, name)
         conditions, puts = {key: snapshot.get_revision(key)}, {key: msgspec.json.encode(updated)}
-        if updated.capacity != current.capacity:
+        is_postponed = "capacity" in changes and head is not None and head.is_resize_postponed
+        if updated.capacity != current.capacity or is_postponed:
             if keys.HEADS + name in snapshot.records or pending_key in snapshot.records:
                 puts[pending_key] = b"1"
             else:  # An empty part type publishes nothing.
@@ -144,13 +178,14 @@ async def configure_part_type(
     settings: PartTypeSettings,
     *,
     is_restored: bool = False,
+    revision: int | None = None,
 ) -> PartType:
     if not is_restored:
         sites = {m.site for m in coordinator.catalog.list_members()} | {*part_type.settings.sites}
         for site in settings.sites:
             check_new_name(site, sites, "site")
             sites.add(site)
-    return await update_part_type(coordinator, part_type, settings=settings)
+    return await update_part_type(coordinator, part_type, revision, settings=settings)
 
 
 async def delete_part_type(

@@ -10,15 +10,15 @@ from typing import Literal
 
 import msgspec
 
-from refbank.banks.disk_space import InsufficientSpaceError, check_spare_space
-from refbank.errors import RefbankError
+from refbank.banks.disk_space import InsufficientSpaceError, check_spare_space, estimate_base_bytes
+from refbank.errors import ConflictError, RefbankError
 from refbank.protocol.messages import Member
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.scoring.placement import Placement
 
-Writer = Literal["compaction", "merge"]
+Writer = Literal["compaction", "merge", "resize"]
 
 _EXPIRY_SECONDS = 1800.0  # of a reservation whose builder has failed without releasing it
 _CALL_TIMEOUT_SECONDS = 5.0
@@ -111,6 +111,26 @@ class CompactionSpace:
         if reasons := [f"on {m.node_id}, {r}" for m, r in zip(members, refusals, strict=True) if r]:
             self.release_space(name, writer)
             raise InsufficientSpaceError("; ".join(reasons))
+
+    async def reserve_bank(self, archive: Archive, writer: Writer, row_count: int) -> None:
+        """Like `reserve_space`, for all bases of a bank of `row_count` rows."""
+        dimension, shard_count = archive.part_type.dimension, archive.part_type.shard_count
+        shard_bytes = estimate_base_bytes(row_count, dimension) // shard_count
+        await self.reserve_space(archive, writer, dict.fromkeys(range(shard_count), shard_bytes))
+
+    async def check_capacity(self, archive: Archive, capacity: int) -> None:
+        """Raise ConflictError if `capacity` enlarges the bank beyond the nodes' free space."""
+        if (head := await archive.read_head()) is None:
+            return
+        manifest = await archive.read_manifest(head.digest)
+        if (row_count := min(manifest.vector_count, capacity)) > manifest.capacity:
+            try:
+                await self.reserve_bank(archive, "resize", row_count)
+            except InsufficientSpaceError as error:
+                raise ConflictError(
+                    f"a bank with capacity={capacity} does not fit: {error}"
+                ) from error
+            self.release_space(archive.name, "resize")
 
     def release_space(self, name: str, writer: Writer) -> None:
         request = SpaceRequest(writer=writer, byte_count=0)

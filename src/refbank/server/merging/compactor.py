@@ -61,6 +61,15 @@ class Compactor:
                 "until that disk has more space",
             )
             for name, (_, reason) in self._postponed.items()
+        ] + [
+            Problem(
+                "resize_postponed",
+                name,
+                "a disk lacks the space for the larger bank, so versions keep the old capacity; "
+                "enlarge it and repeat the resize, or resize back",
+            )
+            for name, head in self._catalog.heads.items()
+            if head.is_resize_postponed
         ]
 
     async def compact_banks(self) -> None:

@@ -11,9 +11,11 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass, replace
 
+import msgspec
+
 from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.contributions import ContributionTable
-from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
+from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress, Receipt
@@ -68,6 +70,7 @@ class Publication:
         self._version = 0  # the number that it publishes
         self._merged = Tail()  # with the retractions that `_budget` has deferred
         self._budget = RetractionBudget(INITIAL_BUDGET)
+        self._is_resize_postponed = False
         self._priorities: dict[str, int] = {}
         self._unbounded_until = 0.0  # Until then, a round ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
@@ -125,6 +128,7 @@ class Publication:
         while True:
             # The commit is conditional on `snapshot`, whereas the catalog may lack a new capacity.
             self._part_type = decode_part_type(snapshot.records, self._name) or self._part_type
+            self._is_resize_postponed = False
             self._priorities = decode_priorities(snapshot.records, self._name)
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
             draft = await self._run_round(Tail.decode(snapshot.records, self._name), progress)
@@ -192,6 +196,7 @@ class Publication:
     async def _merge_tail(self, tail: Tail) -> Manifest:
         new = tail.subtract(self._merged)
         await self._archive.fetcher.fetch_blobs(new.list_blobs())
+        await self._postpone_growth(new)
         try:
             draft, budget = await self._build_bounded_draft(new)
         except MissingBlobError as error:
@@ -247,6 +252,19 @@ class Publication:
         )
         return replace(new, retractions=tuple(retractions))
 
+    async def _postpone_growth(self, new: Tail) -> None:
+        """Keep the base's capacity if a larger bank would fill a disk."""
+        if (base := self._draft) is None:
+            return
+        row_count = min(base.vector_count + new.row_count, self._part_type.capacity)
+        if row_count > base.capacity:
+            try:
+                await self._services.space.reserve_bank(self._archive, "merge", row_count)
+            except InsufficientSpaceError as error:
+                logger.warning("postponed the resize of part_type=%s: %s", self._name, error)
+                self._part_type = msgspec.structs.replace(self._part_type, capacity=base.capacity)
+                self._is_resize_postponed = True
+
     async def _reserve_bases(self, new: Tail) -> bool:
         """Return whether the draft may write new bases: its change is large, and they fit."""
         base = self._draft
@@ -260,10 +278,8 @@ class Publication:
             return False
         kept_count = base.vector_count if capacity > base.capacity else base.row_count
         row_count = min(kept_count + new.row_count, capacity)
-        shard_bytes = estimate_base_bytes(row_count, base.dimension) // len(base.shards)
-        sizes = dict.fromkeys(range(len(base.shards)), shard_bytes)
         try:
-            await self._services.space.reserve_space(self._archive, "merge", sizes)
+            await self._services.space.reserve_bank(self._archive, "merge", row_count)
         except InsufficientSpaceError:  # The compactor reports it.
             return False
         return True
@@ -355,6 +371,7 @@ class Publication:
             retracted_version=self._find_retracted_version(),
             retraction_budget=self._budget.compute_next_limit(elapsed_seconds),
             deferred_retraction_count=self._budget.deferred_count,
+            is_resize_postponed=self._is_resize_postponed,
         )
         transaction = decisions.create_commit_transaction(
             self._name, head, self._lease.token, snapshot, reset_keys

@@ -1,0 +1,17 @@
+# An abandoned attempt undid a later change of a part type
+
+**Found by** an independent tester of the core, with 6 s of latency to one node. `retire_part_type`
+failed over and returned, `reactivate_part_type` returned, and then the first attempt arrived and
+stopped all scoring. Resizing, configuring and creating had the same fault.
+
+**Cause.** The write was conditional only on what the node read when the request arrived.
+
+**Fix.** The client first reads the name's revision from a quorum, and every attempt names it. At
+another revision a node changes nothing: it succeeds if the part type is already as requested, and
+otherwise the client reads the revision again. The revision includes the tombstones, so a late request
+reaches neither a deleted name nor its successor.
+
+**Cost.** One more request for each change. A node of 0.4.0, and an HTTP caller that omits `revision`,
+keep the old behavior.
+
+**Test.** `tests/http/test_delayed_changes.py`.

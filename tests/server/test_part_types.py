@@ -161,3 +161,26 @@ def test_outdated_node_does_not_call_a_later_id_deleted(nodes):
 def test_id_is_safe_as_a_directory_name(value):
     with pytest.raises(InvalidInputError):
         parse_generation("p", value)
+
+
+@pytest.mark.parametrize("is_during_upload", [False, True])
+async def test_a_node_whose_catalog_lacks_a_retirement_acknowledges_nothing(
+    nodes, is_during_upload
+):
+    node, other, _ = nodes
+    store_blobs = other.archive.store_blobs
+
+    async def retire_and_store(request):
+        await part_types.update_part_type(
+            other.coordinator, other.archive.part_type, is_retired=True
+        )
+        if request is not None:
+            await store_blobs(request)
+
+    if is_during_upload:
+        other.archive.store_blobs = retire_and_store
+    else:
+        await retire_and_store(None)
+    with pytest.raises(NotFoundError, match="retired"):
+        await node.submit_rows(1)
+    assert await node.read_record(keys.PENDING + "p") is None

@@ -1,6 +1,7 @@
 from collections import Counter
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from refbank.protocol.messages import Member, PartType, PartTypeSettings
@@ -36,6 +37,17 @@ def count_replicas(assignment):
 def test_shards_share_a_node_when_they_fit():
     plan = plan_placement(create_hosts(5), [create_demand("a")])
     assert list(plan["a"].values()) == [(0, 1, 2, 3)] * 2
+
+
+@pytest.mark.parametrize("host_count", range(3, 8))
+@pytest.mark.parametrize("limit", [1, 2, 3])
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_spread_shards_get_all_of_their_replicas(host_count, limit, replica_count):
+    demand = create_demand("a", max_shards_per_node=limit, replica_count=replica_count)
+    part_type = msgspec.structs.replace(demand.part_type, shard_count=host_count * limit)
+    plan = plan_placement(create_hosts(host_count), [replace(demand, part_type=part_type)])
+    counts = Counter(shard for shards in plan["a"].values() for shard in set(shards))
+    assert counts == dict.fromkeys(range(part_type.shard_count), replica_count)
 
 
 def test_shards_spread_when_no_node_can_hold_the_bank():

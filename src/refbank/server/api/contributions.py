@@ -113,9 +113,10 @@ class ContributionApi:
         if query.skip_review and credential.role != "admin":
             raise AuthenticationError(f"role={credential.role!r} may not set skip_review=true")
         name = request.match_info["part_type"]
-        check_not_retired(
-            await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
-        )
+        coordinator = self._node.coordinator
+        if (await coordinator.find_part_type_by_id(name, query.part_type_id)).is_retired:
+            await coordinator.refresh_catalog()  # It may have been reactivated.
+            check_not_retired(await coordinator.find_part_type_by_id(name, query.part_type_id))
         archive, ingest = await self._open_ledger(request)
         check_part_type_id(archive.part_type, query.part_type_id)
         check_extractor(archive.part_type, query.extractor_id)

@@ -26,10 +26,11 @@ from refbank.protocol.ledger import (
     compute_contribution_id,
 )
 from refbank.protocol.origins import Origins
+from refbank.protocol.part_type_ids import check_not_retired
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head
+from refbank.server.cluster.catalog import decode_head, decode_part_type
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -205,7 +206,7 @@ class Ingest:
         if not await self.append_to_tail(
             snapshot,
             {k: msgspec.json.encode(e) for e in entries for k in format_entry_keys(self._name, e)},
-            [*reset_keys, unmatched_key, *_list_review_keys(upload)],
+            [*reset_keys, keys.PART_TYPES + self._name, unmatched_key, *_list_review_keys(upload)],
             deletes,
             encode_approval(upload) if upload.is_approved else None,
         ):
@@ -230,12 +231,17 @@ class Ingest:
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, screening = self._archive, None, None
-        upload_keys = [*_list_tail_keys(upload), *_list_review_keys(upload)]
+        upload_keys = [
+            keys.PART_TYPES + self._name,
+            *_list_tail_keys(upload),
+            *_list_review_keys(upload),
+        ]
         unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
         retraction_key = keys.format_retraction_key(self._name, upload.contribution_id)
         while True:
             snapshot = await self.read_ledger([*upload_keys, unmatched_key, retraction_key])
             refuse_after_rollback(snapshot.records, self._name)
+            check_not_retired(decode_part_type(snapshot.records, self._name) or archive.part_type)
             known = await self._find_known_uploads(snapshot, upload)
             if unmatched_key in snapshot.records:  # Its vectors enter no version.
                 known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)

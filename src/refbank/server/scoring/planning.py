@@ -156,6 +156,18 @@ class _Planner:
             if shards := tuple(absent[: min(limit, count_free_shards(member))]):
                 additions[member] = shards
                 remaining = [shard for shard in remaining if shard not in shards]
+        # The last nodes may already hold all remaining shards, and then swap with earlier ones.
+        for member in candidates if remaining else ():
+            room_count, held = min(limit, count_free_shards(member)), assignment.get(member, ())
+            for other in [m for m in additions if m != member]:
+                taken = [shard for shard in additions[other] if shard not in held]
+                given = [shard for shard in remaining if shard not in assignment.get(other, ())]
+                if count := min(
+                    room_count - len(additions.get(member, ())), len(taken), len(given)
+                ):
+                    additions[member] = (*additions.get(member, ()), *taken[:count])
+                    additions[other] = (*set(additions[other]) - set(taken[:count]), *given[:count])
+                    remaining = [shard for shard in remaining if shard not in given[:count]]
         if remaining and limit < part_type.shard_count and len(additions) == len(self._hosts):
             # Too few nodes for `max_shards_per_node`: availability comes first.
             for shard in list(remaining):

@@ -132,6 +132,26 @@ def test_a_station_resends_to_a_lost_part_type_that_reused_a_name(
             open_station(station_id="s0", state_directory="deleted")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks later deletions")
+def test_a_station_of_a_part_type_deleted_after_the_backup_resends_nothing(
+    cli, old_cluster, create_rows
+):
+    client = old_cluster.create_client()
+    cli.read_text("backup", "backup")
+    client.create_part_type("door", 16)
+    with Station(client, "door", station_id="s1", state_directory="state") as station:
+        station.add_approved_patches(create_rows(100, 0))
+        station.sync_contributions()
+    client.delete_part_type("door")
+    old_cluster.close()
+    with LocalCluster("restored", 1) as cluster:
+        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+        (client := cluster.create_client()).create_part_type("door", 16)
+        with Station(client, "door", station_id="s1", state_directory="state") as station:
+            station.sync_contributions()
+        assert client.list_station_changes("door", "s1", after_version=0) == []
+
+
 def test_verify_reports_a_corrupt_copy_of_a_deleted_part_type(cli, old_cluster, publish_part_type):
     client = old_cluster.create_client()
     manifest = publish_part_type(client, "door")

@@ -21,6 +21,13 @@ def test_administrator_gets_no_scoring_only_endpoint(admin_cli, shared_cluster, 
         assert list(config.endpoints) == expected
 
 
+def test_creation_is_repeated_after_an_interruption_between_the_files(admin_cli, tmp_path):
+    admin_cli.read_text("credential", "create", "s2")
+    assert "client.toml exists" in admin_cli.read_error("credential", "create", "s2")
+    (tmp_path / "s2" / "client.toml").unlink()
+    admin_cli.read_text("credential", "create", "s2")
+
+
 def test_only_a_station_may_replicate_by_default(admin_cli):
     for subject, options, expected in (
         ("protected", (), True),

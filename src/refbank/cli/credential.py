@@ -70,10 +70,14 @@ def create_credential(
         may_replicate = role == "station"
     directory = output_directory or Path(validate_name(subject, "subject"))
     config_path, certificate_path = directory / "client.toml", directory / "ca.crt"
-    for path in (config_path, certificate_path):
-        if path.exists():
-            raise ConflictError(f"{path} exists; choose another --output-directory")
     with open_client(config) as client:
+        ca_certificate = read_config_file(config, ClientConfig).ca_certificate
+        certificate = ca_certificate.read_bytes() if ca_certificate else None
+        for path in (config_path, certificate_path):
+            if (
+                path.exists() and path.read_bytes() != certificate
+            ):  # An interrupted run leaves that.
+                raise ConflictError(f"{path} exists; choose another --output-directory")
         status = client.get_status()
         members = [node.member for node in status.nodes]
         for name in sorted({*(part_types or ())} - {p.part_type.name for p in status.part_types}):
@@ -84,9 +88,8 @@ def create_credential(
         issued = client.create_credential(
             role, subject, part_types=part_types or None, may_replicate=may_replicate, site=site
         )
-    ca_certificate = read_config_file(config, ClientConfig).ca_certificate
-    if ca_certificate is not None:
-        write_file_atomically(certificate_path, ca_certificate.read_bytes())
+    if certificate is not None:
+        write_file_atomically(certificate_path, certificate)
     # An endpoint receives the whole token, and a scoring-only node must not get an administrator's.
     scoring_urls = [] if role == "admin" else list_scoring_urls(members, site)
     listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]

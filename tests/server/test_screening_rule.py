@@ -142,3 +142,31 @@ def test_few_or_repeated_rows_are_no_reference():
     rows = RNG(0).standard_normal((63, 16), np.float32)
     for vectors in (rows, np.zeros((500, 16), np.float32), np.tile(rows[:5], (100, 1))):
         assert create_accepted([(0, vectors)]).fit_reference() is None
+
+
+def sample_pixel_blocks(rng, image_count):
+    """Return the 16 x 16 blocks of brushed plates, of which a few percent show a bore's edge."""
+    shape, coordinates = (image_count, 224, 224), np.arange(224)
+    images = rng.uniform(0.5, 0.63, (image_count, 1, 1)) + rng.normal(0, 0.008, shape)
+    images += rng.normal(0, 0.025, (image_count, 224, 1))
+    for image, (x, y) in zip(images, rng.uniform(66, 74, (image_count, 2)), strict=True):
+        radii = np.hypot(coordinates[:, None] - y, coordinates - x)
+        image[radii < 24], image[radii < 22] = 0.8, 0.12
+    blocks = images.reshape(-1, 14, 16, 14, 16).swapaxes(2, 3)
+    return blocks.reshape(-1, 256).astype(np.float32)
+
+
+def test_edges_like_the_accepted_ones_pass_and_faulty_pixels_are_held():
+    rng = RNG(0)
+    uploads, healthy = [(0, sample_pixel_blocks(rng, 8))], sample_pixel_blocks(rng, 24)
+    assert not is_held(uploads, 1, healthy)
+    noise = healthy.mean(axis=0) + healthy.std(axis=0) * rng.standard_normal(healthy.shape, "f4")
+    for faulty in (1.5 * healthy, 2 * healthy, 3 * healthy, noise):
+        assert is_held(uploads, 1, faulty)
+
+
+@pytest.mark.xfail(strict=True, reason="the few edges among an upload's probes vary by chance")
+def test_no_healthy_upload_of_raw_pixels_is_held():
+    for rng in map(RNG, range(20)):
+        uploads = [(index, sample_pixel_blocks(rng, 8)) for index in range(4)]
+        assert not is_held(uploads, 9, sample_pixel_blocks(rng, 24))

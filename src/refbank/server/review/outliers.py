@@ -30,6 +30,12 @@ _RAW_NORM_FACTOR = 1.35
 # high-variance axes less well, so more of a healthy row lies on the others.
 _WHITE_NORM_RATIO, _TINY_WHITE_NORM_RATIO, _TINY_ROW_COUNT = 0.7, 0.8, 4096
 _BLANK_NORM_FACTOR = 0.1  # of the first percentile of the accepted rows' norms
+# Accepted rows that would be far themselves are a heavy tail, such as the edges in raw pixels, if
+# their share is above that of the faulty rows that screening tolerates.
+_MIN_TAIL_SHARE, _MIN_TAIL_ROW_COUNT, _TAIL_PROBE_COUNT = 0.015, 8, 2048
+# By which the far rows of an upload may exceed its measures; and by which they may
+# fall short of those, or differ in their share.
+_TAIL_FACTOR, _TAIL_TOLERANCE = 1.1, 2.0
 _MAX_COORDINATE = 1e15  # keeps squared distances finite in float32
 
 
@@ -136,6 +142,44 @@ def _measure_rows(rows: Vectors, *references: Vectors) -> Measures:
     return Measures(distances, _compute_norms(rows), _compute_minor_shares(rows))
 
 
+def _find_far_rows(measures: Measures, usual: Measures, margin: float) -> NDArray[np.bool_]:
+    """A rare cluster that the sample lacks is far from its rows, but has a usual norm."""
+    is_far: NDArray[np.bool_] = measures.distance > margin * _FAR_FACTOR * usual.distance
+    return is_far & np.asarray(measures.norm > margin * _NORM_FACTOR * usual.norm, np.bool_)
+
+
+class _Tail(NamedTuple):
+    """The far rows among some rows: their share, and their measures at _QUANTILE."""
+
+    share: float = 0.0
+    distance: float = 0.0
+    norm: float = 0.0
+
+    def is_like(self, accepted: _Tail) -> bool:
+        limits = np.multiply(accepted, (_TAIL_TOLERANCE, _TAIL_FACTOR, _TAIL_FACTOR))
+        return bool(((np.divide(accepted, _TAIL_TOLERANCE) <= self) & (limits >= self)).all())
+
+
+def _summarize_tail(measures: Measures, usual: Measures, row_count: int) -> _Tail:
+    if not (is_far := _find_far_rows(measures, usual, 1.0)).any():
+        return _Tail()
+    distance, norm, _ = np.quantile(np.array(measures)[:, is_far], _QUANTILE, axis=1)
+    return _Tail(np.count_nonzero(is_far) / row_count, distance, norm)
+
+
+def _measure_accepted_tail(rows: Vectors, sample: range, usual: Measures) -> _Tail:
+    """Measure each row of `sample` against all other `rows`. A light tail counts as none."""
+    probe_indices = select_evenly(np.array(sample), _TAIL_PROBE_COUNT)
+    indices = probe_indices[_compute_norms(rows[probe_indices]) > _NORM_FACTOR * usual.norm]
+    squares = _compute_squared_distances(probes := rows[indices], rows)
+    squares[np.arange(len(indices)), indices] = np.inf
+    distances = np.sqrt(np.maximum(squares.min(axis=1), 0, dtype=np.float64))
+    measures = Measures(distances, _compute_norms(probes), _compute_minor_shares(probes))
+    tail = _summarize_tail(measures, usual, len(probe_indices))
+    min_share = max(_MIN_TAIL_SHARE, _MIN_TAIL_ROW_COUNT / len(probe_indices))
+    return tail if tail.share >= min_share else _Tail()
+
+
 @dataclass(frozen=True)
 class Reference:
     """A sample of accepted rows, and the measures that are usual for them."""
@@ -144,6 +188,7 @@ class Reference:
     rows: Vectors  # whitened
     usual: Measures
     usual_raw_norm: float  # from the center, without whitening
+    tail: _Tail
     blank_norm: float
     sample_count: int
     is_preliminary: bool
@@ -179,11 +224,14 @@ class Reference:
         blank_norm = _BLANK_NORM_FACTOR * _compute_lower_median(norms)
         splits = np.split(rows * whitening.deviations, np.cumsum(list(map(len, samples)))[:-1])
         raw_norms = [np.quantile(_compute_norms(split), _QUANTILE) for split in splits]
+        ranges = [range(*ends) for ends in pairwise(np.cumsum([0, *map(len, samples)]))]
+        tails = [_measure_accepted_tail(rows, sample_range, usual) for sample_range in ranges]
         return cls(
             whitening,
             rows,
             usual,
             _compute_lower_median(raw_norms),
+            _Tail(*map(_compute_lower_median, zip(*tails, strict=True))),
             blank_norm,
             len(samples),
             is_preliminary,
@@ -197,9 +245,9 @@ class Reference:
         """
         rows, usual = self.whitening.transform_rows(probes), self.usual
         measures = _measure_rows(rows, self.rows, self.whitening.transform_rows(neighbors))
-        # A rare cluster that the sample lacks is far from its rows, but has a usual norm.
-        is_far = measures.distance > margin * _FAR_FACTOR * usual.distance
-        is_far &= measures.norm > margin * _NORM_FACTOR * usual.norm
+        is_far = _find_far_rows(measures, usual, margin)
+        if _summarize_tail(measures, usual, len(rows)).is_like(self.tail):
+            is_far &= measures.distance > _TAIL_FACTOR * self.tail.distance
         is_noise = measures.distance > _NOISE_FACTOR * usual.distance
         is_noise &= measures.minor_share > margin * _MINOR_SHARE_FACTOR * usual.minor_share
         is_outlier = is_far | is_noise

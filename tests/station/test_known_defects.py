@@ -2,6 +2,7 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 from refbank import errors
@@ -236,3 +237,12 @@ def test_the_status_shows_a_line_that_many_defects_have_stopped(scene, line, sta
     expected = {f"{line.part_type}/{name}" for name in names}
     line.wait_until(lambda: {p.subject for p in line.client.get_status().problems} >= expected)
     assert line.list_problem_kinds() == ["known_defect_passes"]
+
+
+def test_the_status_shows_a_stopped_line_whose_arguments_are_numpy_scalars(scene, line):
+    with line.open_station(np.str_("s1"), max_threshold_increase=np.float64(0.05)) as station:
+        station.wait_until_ready()
+        station.calibrate_threshold(line.sample_parts(99))
+        station.add_known_defect(scene.defect, defect_id=np.str_("scratch-17"))
+        scene.submit_vectors(station, scene.defect)
+        line.wait_until(lambda: line.list_problem_kinds() == ["known_defect_passes"])

@@ -31,7 +31,7 @@ def validate_name(value: object, parameter: str) -> str:
             f"{parameter}={value!r:.80} is not a valid name; expected 1 to 64 ASCII letters, "
             "digits, '.', '_' or '-', starting with a letter or digit"
         )
-    return value
+    return str.__str__(value)  # msgspec encodes no subclass, such as numpy.str_.
 
 
 def validate_digest(value: str, parameter: str = "digest") -> str:

@@ -109,8 +109,8 @@ class Station:
         self.part_type = validate_name(part_type, "part_type")
         self.station_id = validate_name(station_id, "station_id")
         options = StationOptions(
-            part_type=part_type,
-            station_id=station_id,
+            part_type=self.part_type,
+            station_id=self.station_id,
             extractor_id=extractor_id,
             scoring=scoring,
             thread_count=resolve_thread_count(thread_count),
@@ -389,7 +389,7 @@ class Station:
         """Register a defective part that fails now. While it would pass, no part passes."""
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         with self._keep_open():
-            validate_name(defect_id, "defect_id")
+            defect_id = validate_name(defect_id, "defect_id")
             part = convert_to_part(patches, "patches")
             with quote_shape(part.shape, "patches"):
                 verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)

@@ -135,7 +135,7 @@ class Calibrator:
     ) -> None:
         """`on_change` is called after each calibration."""
         self._directory, self._bank, self._path = directory, bank, directory / CALIBRATION_FILE_NAME
-        self._max_increase, self._on_change = max_increase, on_change
+        self._max_increase, self._on_change = float(max_increase), on_change
         self._lock = threading.Lock()  # held while calibrating; never needed to read the result
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._has_calibrated = threading.Event()  # since the station was opened

@@ -217,3 +217,37 @@ def test_a_withdrawn_batch_needs_no_confirmation_and_cannot_get_one(line, statio
     with pytest.raises(errors.InvalidInputError, match=f"batch_id={batch_id}"):
         station.confirm_batch(batch_id)
     assert line.sync_station(station) == []
+
+
+def test_a_blank_batch_stays_without_a_calibration_or_whole_parts(line, station):
+    station.add_approved_patches(line.sample_patches(500))
+    batch_id = station.add_approved_patches(np.resize(create_blank_part(line), (500, 8)))
+    assert station.get_state().unconfirmed_batch_ids == [batch_id]
+    with line.open_station("s2") as uncalibrated:
+        for part in [*sample_parts(line, 9), line.sample_patches(PATCH_COUNT, offset=5)]:
+            uncalibrated.add_approved_patches(part)
+        batch_ids = [uncalibrated.add_approved_patches(create_blank_part(line)) for _ in range(12)]
+        assert uncalibrated.get_state().unconfirmed_batch_ids == batch_ids
+
+
+@pytest.mark.xfail(strict=True, reason="without a calibration, a fault looks like a new variant")
+def test_an_uncalibrated_station_keeps_a_dark_frame_whose_features_still_vary(line, station):
+    with line.open_station("s2") as uncalibrated:
+        for part in sample_parts(line, 20):
+            uncalibrated.add_approved_patches(part)
+        batch_id = uncalibrated.add_approved_patches(0.65 * line.sample_patches(PATCH_COUNT))
+        assert uncalibrated.get_state().unconfirmed_batch_ids == [batch_id]
+
+
+@pytest.mark.xfail(strict=True, reason="the stain scores within the range of good parts")
+def test_a_faintly_stained_calibration_part_is_set_aside(line, station):
+    parts, stained = sample_parts(line, 99), np.resize(line.export_bank(), (PATCH_COUNT, 8))
+    stained[0, 2] += 1.02 * station.calibrate_threshold(parts).threshold
+    assert station.calibrate_threshold([stained, *parts]).outlier_indices == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="its features are within the range of good parts")
+def test_a_slightly_blurred_frame_does_not_pass(line, station):
+    part = np.resize(line.export_bank(), (PATCH_COUNT, 8))
+    blurred = 0.97 * part + 0.03 * np.roll(part, 1, axis=0)
+    assert station.inspect_part(blurred).outcome != "pass"

@@ -126,3 +126,12 @@ def test_the_public_workloads_calibrate_once_defects_are_detected(
         outcomes = [station.inspect_part(part, timeout_seconds=180).outcome for part in defects]
     line.client.delete_part_type(line.part_type)
     assert outcomes.count("fail") >= 20
+
+
+@pytest.mark.xfail(strict=True, reason="overlapping kinds of patch leave no gap in the distances")
+def test_a_bank_of_one_overlapping_part_is_refused(line):
+    mixture = Mixture("overlapping", 0, 71)
+    line.client.create_part_type(line.part_type, dimension=DIMENSION, capacity=1_000_000)
+    line.publish_vectors(mixture.sample_image(0, 0))
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError):
+        station.calibrate_threshold(mixture.sample_image(0, 1000 + index) for index in range(99))

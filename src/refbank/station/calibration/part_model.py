@@ -22,6 +22,7 @@ MAX_PART_DISTANCE = 2.0  # 1 is the distance of a calibration part at _QUANTILE
 _QUANTILE = 0.9  # Up to a tenth of the calibration parts can be arbitrary.
 _MIN_SPREAD_RATIO = 0.85  # to the smallest spread of a calibration part
 _BLANK_SPREAD_RATIO = 0.4  # to the median spread; such a calibration part sets no limit
+_MIN_BLANK_PATCH_COUNT = 64
 _PATCH_COUNT_NOISE = 2.4  # The spread of few patches is noisy, so their limit is lower.
 _MIN_VARIANCE_SHARE = 0.01  # of the mean square; below it, float32 sums cancel too much
 _MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in one array exceed it
@@ -53,6 +54,11 @@ def summarize_part(patches: NDArray[Any]) -> PartSummary:
         offset, variance, _ = _compute_moments(rows - origin)
         mean = origin + offset
     return PartSummary(mean, math.sqrt(max(variance, 0.0)), len(rows))
+
+
+def is_blank(summary: PartSummary, usual_spread: float) -> bool:
+    has_low_spread = summary.spread < _BLANK_SPREAD_RATIO * usual_spread
+    return has_low_spread and summary.patch_count >= _MIN_BLANK_PATCH_COUNT
 
 
 def _compute_min_spread_ratio(patch_count: int) -> float:

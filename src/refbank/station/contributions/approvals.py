@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import statistics
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -12,7 +13,7 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
-from refbank.station.calibration.part_model import PartModel, summarize_part
+from refbank.station.calibration.part_model import PartModel, PartSummary, is_blank, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
 from refbank.station.contributions.dimensions import get_confirmed_dimension, infer_dimension
@@ -22,6 +23,8 @@ from refbank.vectors import convert_to_array, reshape_to_rows
 
 _SHIFT_REASON = "it was approved during a shift of the inspected parts"
 _APPROVAL_SHIFT_REASON = "it is one of a run of approved parts that differ in the same way"
+_BLANK_REASON = "its patches vary far less than those of a normal part, as in a blank frame"
+_MIN_EARLIER_COUNT = 9  # of equal size, from which an uncalibrated station knows the usual spread
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +50,7 @@ class Approvals:
         # Approved parts need not have been inspected, so they have a window of their own.
         self._window: tuple[PartModel, ShiftWindow] | None = None
         self._window_batch_ids: deque[int] = deque(maxlen=WINDOW_PART_COUNT)  # newest first
+        self._earlier_batches: deque[PartSummary] = deque(maxlen=WINDOW_PART_COUNT)
 
     def add_batch(
         self,
@@ -70,7 +74,10 @@ class Approvals:
             batch_id = self._reference_set.add_batch(rows, part_id)
             if digest:
                 self._database.insert_row("batch_digests", batch_id, digest)
-            reasons = {} if model is None else self._check_parts(batch_id, rows, array.shape, model)
+            if model is None:
+                reasons = self._compare_with_earlier_batches(batch_id, rows)
+            else:
+                reasons = self._check_parts(batch_id, rows, array.shape, model)
             if has_shift:
                 reasons.setdefault(batch_id, _SHIFT_REASON)
             reasons = {
@@ -83,6 +90,15 @@ class Approvals:
             self._on_change()
         return batch_id
 
+    def _compare_with_earlier_batches(self, batch_id: int, rows: NDArray[Any]) -> dict[int, str]:
+        """Without a calibration, a batch may be any variant, so only a blank one waits."""
+        summary = summarize_part(rows)
+        spreads = [item.spread for item in self._earlier_batches if item.patch_count == len(rows)]
+        if len(spreads) >= _MIN_EARLIER_COUNT and is_blank(summary, statistics.median(spreads)):
+            return {batch_id: _BLANK_REASON}
+        self._earlier_batches.append(summary)
+        return {}
+
     def _check_parts(
         self, batch_id: int, rows: NDArray[Any], shape: tuple[int, ...], model: PartModel
     ) -> dict[int, str]:
@@ -90,8 +106,10 @@ class Approvals:
         patch_count = find_part_patch_count(
             shape, self._min_patch_count or model.min_patch_count, model.max_patch_count
         )
-        if patch_count is None:
-            return {}
+        if patch_count is None:  # Fewer rows than a part's may be one uniform region.
+            is_large = len(rows) >= model.min_patch_count
+            is_held = is_large and is_blank(summarize_part(rows), model.smallest_spread)
+            return {batch_id: _BLANK_REASON} if is_held else {}
         if self._window is None or self._window[0] is not model:
             self._window = model, ShiftWindow(rows.shape[1])
         reasons: dict[int, str] = {}

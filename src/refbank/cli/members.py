@@ -171,6 +171,7 @@ def recover_metadata(
 ) -> None:
     """Rebuild the metadata from one node after a majority of the disks is lost for good."""
     from refbank.deployment.recovery import recover_cluster  # It imports most of the server.
+    from refbank.deployment.restored_disks import mark_sibling_disks
 
     node_config = read_node_config(config)
     if not yes:
@@ -179,6 +180,7 @@ def recover_metadata(
     with create_progress() as progress:
         progress.add_task("Collecting blobs and rebuilding the metadata", total=None)
         report = asyncio.run(recover_cluster(node_config, lost or ()))
+        marked_ids = asyncio.run(mark_sibling_disks(config, node_config))
     if as_json:
         print_json(report)
         return
@@ -201,4 +203,23 @@ def recover_metadata(
             "and cannot be listed. So are those that a disk lost by going back to a snapshot. This "
             f"can affect the part types {', '.join(report.incomplete_part_types)}."
         )
-    print("\nStart this node and the other members. They catch up from it.")
+    if marked_ids:
+        print(f"\nMarked as stale: {', '.join(marked_ids)}.")
+    print("\nRun `refbank cluster mark-stale` on every other stopped storage node that has a disk.")
+    print("Then start this node and the other members, in any order. They catch up from it.")
+
+
+@application.command("mark-stale")
+def mark_node_stale(
+    config: Annotated[Path, typer.Option("--config", "-c", help="node.toml of a stopped node.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Make a node whose disk was restored catch up before it votes. No data is deleted."""
+    from refbank.deployment.restored_disks import mark_disk_stale
+
+    node_config = read_node_config(config)
+    asyncio.run(mark_disk_stale(node_config))
+    if as_json:
+        print_json({"marked_node_id": node_config.node_id})
+    else:
+        print(f"Marked {node_config.node_id} as stale. It catches up at its next start.")

@@ -1,6 +1,8 @@
 """Nodes whose disks or bundles predate a change of the members, on complete node processes."""
 
 import shutil
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
@@ -177,3 +179,20 @@ def test_node_that_missed_its_removal_serves_nothing(tmp_path, removed_index):
         for index in (removed_index, 0, 3 - removed_index):
             cluster.stop_node(index)
         start_removed_node(cluster, removed_index)
+
+
+@pytest.mark.parametrize(("metadata", "restarts"), [("sqlite", False), ("etcd", True)])
+def test_second_voter_that_never_starts_can_be_removed(tmp_path, metadata, restarts):
+    with LocalCluster(tmp_path, 1, metadata) as cluster, open_client(cluster, 0) as client:
+        publish_vectors(client, 1)
+        index = cluster.add_node_bundle(NodeSpec(voting=True))
+        client.add_member(cluster.members[index], **LIMIT)
+        if restarts:
+            cluster.stop_node(0)
+            command = [sys.executable, "-m", "refbank", "cluster", "recover", "--yes"]
+            command += ["--config", cluster.get_config_path(0), "--lost", "node-1"]
+            subprocess.run(command, check=True)
+            cluster.start_node(0)
+        client.remove_member("node-1", **LIMIT)
+        publish_vectors(client, 2)
+        assert client.get_manifest("a", **LIMIT).row_count == 20

@@ -109,7 +109,9 @@ async def repeat_lost_revocations(coordinator: Coordinator) -> None:
 
 async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str) -> None:
     """Revoke the credential of `node_id`, if it is or may have been a scoring-only member."""
-    await coordinator.refresh_catalog()
+    # No live majority is required: `node_id` may be a second voter that has never started.
+    result = await coordinator.store.transact(reads=[keys.CATALOG])
+    coordinator.catalog.apply_snapshot(result.records)
     member = coordinator.catalog.members.get(node_id)
     may_be_scorer = member.is_scoring_only if member else await _may_have_lost_records(coordinator)
     if may_be_scorer and not keyring.has_shared_signing_key:

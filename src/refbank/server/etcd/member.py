@@ -21,7 +21,7 @@ from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
 from refbank.server.concurrency import log_failure, run_periodically
 from refbank.server.config import NodeConfig
-from refbank.server.etcd.cluster import EtcdCluster, RaftMember
+from refbank.server.etcd.cluster import EtcdCluster, RaftMember, decode_members
 from refbank.server.etcd.failures import (
     EtcdFailure,
     compute_restart_delay_seconds,
@@ -248,6 +248,9 @@ class EtcdMember:
             except asyncio.CancelledError:
                 if self._exchange.staleness is None:
                     await etcd.stop_gracefully()
+                elif self._exchange.is_admitted:
+                    with contextlib.suppress(UnavailableError):
+                        await self._leave_with_late_members(etcd)
                 raise
             finally:
                 self._etcd = self._wal_reader = None
@@ -330,6 +333,27 @@ class EtcdMember:
         if not is_majority(len(other_urls & admitted_urls), len(other_urls)):
             raise UnavailableError("the other etcd members have no quorum without this one")
         await self._remove_own_member(members)
+
+    async def _leave_with_late_members(self, etcd: EtcdProcess) -> None:
+        """Remove this member, which has voted on an old disk, and those that are only returning.
+
+        Their logs may have committed other entries at indexes that the cluster has since reused.
+        Raft cannot repair such a log, so the cluster would lose its quorum with this member.
+        """
+        replies = await self._exchange.exchange_with_all()
+        is_admitted = {
+            peer.etcd_peer_url: replies[peer.node_id].is_admitted
+            for peer in self._list_other_voters()
+            if peer.node_id in replies
+        }
+        members = decode_members(await etcd.post_request("cluster/member/list", {}))
+        own = [m for m in members if m.peer_url == self._peer_url]
+        others = [m for m in members if not m.is_learner and m not in own]
+        late = [m for m in others if is_admitted.get(m.peer_url) is False]
+        admitted_count = sum(is_admitted.get(m.peer_url, False) for m in others)
+        if late and is_majority(admitted_count, len(others) - len(late)):
+            for member in (*late, *own):
+                await etcd.post_request("cluster/member/remove", {"ID": member.member_id})
 
     async def _serve_clients(
         self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]

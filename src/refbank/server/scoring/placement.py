@@ -22,6 +22,8 @@ from refbank.system.files import read_checked_file
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
 _RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards
 _UNREACHABLE_SECONDS = 6.0  # the same for one whose heartbeats are late, as on a congested link
+_RETRACTION_LOAD_SECONDS = 60.0  # A plant's parts do not cross its link for an ordinary download.
+_MAX_RETRACTION_LAG_SECONDS = 900.0  # as for a station's replica
 
 
 class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -48,6 +50,8 @@ class Placement:
         self._plans: dict[str, tuple[object, dict[str, Assignment]]] = {}
         self._stopped: dict[Member, tuple[NodeState, float]] = {}
         self._last_seen: dict[Member, tuple[NodeState, float]] = {}
+        # By part type and URL: the first retracting version that a replica lacks, and since when.
+        self._retraction_lags: dict[str, dict[str, tuple[int, float]]] = {}
 
     def get_pools(self) -> dict[Member, str]:
         members = self._catalog.list_members()
@@ -200,9 +204,36 @@ class Placement:
             and (loaded := state.loaded.get(name))
         )
 
+    def _list_usable_replicas(self, name: str) -> tuple[Replica, ...]:
+        """Omit the replicas that are stuck below a retraction, since they would pass its defects.
+
+        If no others have all shards, they stay for a limited time, and without a quorum for good.
+        """
+        replicas, now = self.list_replicas(name), time.monotonic()
+        retracted_version = self._catalog.heads[name].retracted_version or 0
+        previous_lags, lags = self._retraction_lags.get(name, {}), {}
+        for replica in replicas:
+            if replica.version < retracted_version:
+                lag = previous_lags.get(replica.url, (0, now))
+                lags[replica.url] = lag if replica.version < lag[0] else (retracted_version, now)
+        self._retraction_lags[name] = lags
+        if not lags:
+            return replicas
+        current_shards = {shard for r in replicas if r.url not in lags for shard in r.shards}
+        has_substitutes = len(current_shards) == self._catalog.part_types[name].shard_count
+
+        def is_omitted(url: str) -> bool:
+            lag_seconds = now - lags[url][1]
+            if not has_substitutes:
+                return lag_seconds > _MAX_RETRACTION_LAG_SECONDS and self._peers.has_quorum()
+            state = self._peers.get_state(self._catalog.members[self._catalog.node_ids_by_url[url]])
+            return lag_seconds > _RETRACTION_LOAD_SECONDS or not (state and state.can_load)
+
+        return tuple(r for r in replicas if r.url not in lags or not is_omitted(r.url))
+
     def create_route(self, name: str) -> Route:
         part_type, head = self._catalog.part_types[name], self._catalog.heads[name]
-        replicas = self.list_replicas(name)
+        replicas = self._list_usable_replicas(name)
         return Route(
             part_type=part_type,
             version=head.version,

@@ -229,7 +229,11 @@ class ScoringService:
         """Search here if all shards are loaded, and otherwise on the replicas."""
         name, shards = part_type.name, range(part_type.shard_count)
         if (replica := self._host.replicas.get(name)) is not None:
-            if replica.select_version(query, shards) is not None:
+            head = self._coordinator.catalog.heads.get(name)
+            # Below a retraction, the route decides whether this node's replica may answer.
+            min_version = query.version or (head and head.retracted_version) or 0
+            selected = replica.select_version(query, shards)
+            if selected is not None and selected[0].version >= min_version:
                 return _LoadedBankScorer(self, part_type)
             replica.request_named_version(query, shards)
         await self.find_route(name)

@@ -38,6 +38,15 @@ def _unwrap_tensors(value: Any) -> Any:
     return value
 
 
+def copy_tensors_to_host(value: Any) -> Any:
+    """Call it on the caller's thread: a GPU's copy waits only for that thread's current stream."""
+    first = value[0] if isinstance(value, list | tuple) and value else value
+    if hasattr(first, "cpu"):
+        with contextlib.suppress(ValueError, TypeError, RuntimeError):  # See `convert_to_array`.
+            return _unwrap_tensors(value)
+    return value
+
+
 def convert_to_array(value: ArrayLike, name: str) -> NDArray[Any]:
     """Convert a caller's `value`. `np.asarray` alone drops a mask and keeps the values under it."""
     try:

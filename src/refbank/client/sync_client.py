@@ -21,6 +21,7 @@ from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
 from refbank.protocol.heads import read_head_key
 from refbank.protocol.identity import ClusterIdentity
+from refbank.vectors import copy_tensors_to_host
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -31,7 +32,9 @@ def _make_blocking(
 ) -> Callable[Concatenate[Client, P], T]:
     @functools.wraps(method)
     def call_method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        future = self.submit_call(lambda client: method(client, *args, **kwargs))
+        values = [copy_tensors_to_host(value) for value in args]
+        options = {name: copy_tensors_to_host(value) for name, value in kwargs.items()}
+        future = self.submit_call(lambda client: method(client, *values, **options))
         try:
             return future.result()
         except CancelledError:

@@ -1,0 +1,22 @@
+# A station passed parts on a replica that it knew to lack a retraction
+
+**Found.** The developers' list of known bugs: `"auto"` stayed on such a replica for up to 15
+minutes, although the cluster could answer.
+
+**Cause.** The choice of the path looked only at overdue retractions.
+
+**Fix.** A part first waits for the replica, for at most half of its timeout, and until 2 s after
+the notice, or 10 s with `"local"`. Then `"auto"` uses the cluster. If the cluster rejects the part
+but the floor cannot be stored, the replica may not pass it.
+
+**Rejected and left.** Without the wait, each retraction would send all stations to nodes that are
+not sized for them. Refusing at once where the cluster cannot answer, as with `"local"` or in an
+outage, would stop a line for every slow download and every failover of a relay, against the promise
+that a replica bridges those. The limit of 15 minutes stays there.
+
+**Cost.** A part that arrives while a retraction loads is delayed. If an outage begins after a
+verdict on the cluster and before the replica has that version, the line stops.
+
+**Test.** `test_retracted_defect_stops_passing_after_15_minutes` and
+`test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk` in
+tests/station/test_stuck_replicas.py.

@@ -1,0 +1,10 @@
+# Testers' leads on replicas, verdicts and the service
+
+| Lead | Result |
+| --- | --- |
+| The floor and the shift file can hang a verdict | Fixed: [the floor](bug-stalled-disk-hangs-floor.md), [the shift](bug-stalled-disk-hangs-shift.md) |
+| One audit record that cannot be encoded blocks all later ones | Reproduced with a surrogate in a verdict's reason, as from a file name that is not UTF-8. Such characters are now replaced; see `test_reason_with_a_surrogate_blocks_no_later_record` |
+| A neighbor's large download over a slow link keeps a station on an old version | From the code: on another file system it now has [another lock](bug-stalled-neighbor-keeps-download-lock.md). On the same one, it links the blobs that the station has, so it downloads only what both need |
+| After a restore, a station passes a defect whose retraction it has seen | [Reproduced and fixed](bug-restore-passes-retracted-defect.md) |
+| `Client` copies a GPU tensor on its own thread | [Fixed](bug-tensor-copied-on-client-thread.md) |
+| Without a free descriptor, intact row files are reported as damaged | From the code, no loss and no wrong answer: the part is refused or scored on the cluster, and the repair verifies a file before it deletes one. Only the reason is misleading |

@@ -210,6 +210,11 @@ OPERATIONS = {
     "list_station_reviews": Operation(
         "List a station's held and rejected uploads, from a quorum.", reviews.StationReviews
     ),
+    "record_withdrawn_approval": Operation(
+        "Add an approval to list_station_reviews, so that an older disk does not send it.",
+        Approval,
+        Approval,
+    ),
     "cancel_sequence": Operation(
         "Refuse any upload with this sequence that is not stored yet, such as one that timed out.",
         ledger.SequenceCancellation,

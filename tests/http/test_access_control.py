@@ -26,6 +26,7 @@ STATION_CHANGES = {
         "withdrawals",
         "contributions/{contribution_id}/retraction",
         "stations/{station_id}/cancellations",
+        "stations/{station_id}/withdrawn-approvals",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",
     )

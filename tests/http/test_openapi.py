@@ -133,6 +133,7 @@ def test_every_operation_answers_as_described(
     assert call("list_approvals", **contribution) == []
     (upload,) = call("list_station_reviews", **door, station_id="s2")["uploads"]
     assert upload["review"]["rejection"]
+    call("record_withdrawn_approval", {"batch_id": 1}, **door, station_id="s1")
     call("cancel_sequence", {"sequence": 3}, **door, station_id="s1")
     call("submit_contribution", body, **door, station_id="s1", sequence=3, expected_status=409)
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -136,6 +137,62 @@ def test_a_backup_keeps_an_unmatched_retraction(clientless_line, clusters):
     clusters.run_command("backup", "backup")
     clusters.restore_backup("backup")
     assert clusters.sync_station()[0].contribution_id == receipt.contribution_id
+    assert line.compute_distances(defect) > 2
+
+
+def test_an_unmatched_retraction_stops_a_resend_under_another_id(clientless_line, clusters):
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        station.add_approved_patches(defect)
+        batch_id = station.add_approved_patches(line.sample_patches(1, offset=-3))
+        (receipt,) = line.sync_station(station)
+        station.withdraw_batch(batch_id)
+    clusters.restore_backup("backup")
+    line.client.retract_contribution(line.part_type, receipt.contribution_id, reason="r")
+    assert clusters.sync_station() == []
+
+
+def test_an_old_disk_keeps_a_retraction_that_it_has_only_seen(clientless_line, clusters):
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        station.add_approved_patches(defect)
+    shutil.copytree(line.directory / "s1", line.directory / "old")
+    line.retract_contribution(*clusters.sync_station(patches=line.sample_patches(1, offset=-3)))
+    with clusters.open_station(directory_name="old") as station:
+        line.wait_until(lambda: station._components._heads.retractions.digests)
+    clusters.restore_backup("backup")
+    assert clusters.sync_station(directory_name="old") == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the retraction existed only in the lost cluster"
+)
+def test_a_retraction_that_no_station_has_seen_survives_a_restore(clientless_line, clusters):
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "backup")
+    line.retract_contribution(*clusters.sync_station(patches=defect))
+    clusters.restore_backup("backup")
+    clusters.sync_station()
+    assert line.compute_distances(defect) > 2
+
+
+@pytest.mark.parametrize("retention_seconds", [1, 10**6])
+def test_a_restore_keeps_healthy_rows_of_a_quarantined_batch(
+    clientless_line, clusters, retention_seconds
+):
+    line = clientless_line
+    healthy, defect = (line.sample_patches(1, offset) for offset in (-9, 3))
+    clusters.run_command("backup", "backup")
+    options = {"upload_vectors_per_hour": 1, "retention_seconds": retention_seconds}
+    with clusters.open_station(**options) as station:
+        station.add_approved_patches(np.concatenate([healthy, defect]))
+        (first,), (second,) = line.sync_station(station), line.sync_station(station)
+        line.retract_contribution(second)
+        assert line.sync_station(station) == []
+    clusters.restore_backup("backup")
+    assert [receipt.digest for receipt in clusters.sync_station()] == [first.digest]
     assert line.compute_distances(defect) > 2
 
 

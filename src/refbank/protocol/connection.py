@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
+import math
 import re
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -148,14 +150,26 @@ class Connection:
         path: str,
         timeout_seconds: float,
         admission_request: tuple[str, Mapping[str, int]] | None = None,
+        restart_timeout_on_progress: bool = False,
         **options: Any,
     ) -> bytes:
         """Retry until the timeout, and return the answer's body.
 
         After a refusal for overload, the request is sent again only once a GET of the path and
         query in `admission_request` succeeds. Resending large bodies would add to the overload.
+        With `restart_timeout_on_progress`, the timeout restarts whenever an attempt has sent more
+        of the body than any before.
         """
-        was_overloaded = False
+        was_overloaded, timeout, max_sent_bytes = False, asyncio.timeout(timeout_seconds), 0.0
+
+        def restart_timeout(sent_bytes: int) -> None:
+            nonlocal max_sent_bytes
+            if sent_bytes > max_sent_bytes and not timeout.expired():
+                max_sent_bytes = sent_bytes
+                timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+
+        if restart_timeout_on_progress:
+            options["on_progress"] = restart_timeout
 
         async def attempt_request() -> bytes:
             nonlocal was_overloaded
@@ -171,7 +185,7 @@ class Connection:
 
         started_at = time.monotonic()
         try:
-            return await retry_until_timeout(attempt_request, timeout_seconds)
+            return await retry_until_timeout(attempt_request, timeout_seconds, timeout=timeout)
         except UnavailableError as error:
             # A node waits seconds for an election before it refuses, but answers probes meanwhile.
             lacks_quorum = self.transport.no_quorum_reported_at >= started_at
@@ -180,6 +194,8 @@ class Connection:
                     f"no quorum: a node reports that most voting nodes are down; {error}"
                 ) from None
             raise
+        finally:
+            max_sent_bytes = math.inf  # A cancelled attempt may still report.
 
     async def request_json(
         self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any

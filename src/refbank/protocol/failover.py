@@ -128,8 +128,12 @@ async def retry_until_timeout(
     operation: Callable[[], Awaitable[T]],
     timeout_seconds: float,
     may_retry_overload: Callable[[OverloadedError, float], bool] = lambda error, seconds: True,
+    timeout: asyncio.Timeout | None = None,
 ) -> T:
-    """Repeat `operation` with backoff while it is unavailable."""
+    """Repeat `operation` with backoff while it is unavailable.
+
+    A caller that reschedules the timeout passes its own `timeout`.
+    """
     started_at, last_error = time.monotonic(), UnavailableError("no node answered")
 
     def select_delay(error: Exception, previous_seconds: float) -> float:
@@ -148,7 +152,7 @@ async def retry_until_timeout(
         return min(max(2 * previous_seconds, 0.2 if is_overloaded else 0.02), 1.0)
 
     try:
-        async with asyncio.timeout(timeout_seconds):
+        async with timeout or asyncio.timeout(timeout_seconds):
             return await retry_with_backoff(operation, select_delay)
     except TimeoutError:
         error_types = (OverloadedError, ForeignClusterError, UnavailableError)

@@ -45,6 +45,7 @@ _KEEPALIVE_OPTIONS = {
     "TCP_KEEPCNT": 10,
     "TCP_USER_TIMEOUT": 24_000,  # milliseconds; TCP sends no probe while data is unacknowledged
 }
+_PROGRESS_BYTES = 2**16
 _TEMPORARY_STATUSES = (408, 421, 425, 429)  # besides 5xx
 _ERROR_TYPES = {
     error_type.code: error_type
@@ -112,22 +113,40 @@ def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     return result
 
 
+def _track_progress(chunks: Chunks, on_progress: Callable[[int], None]) -> Iterator[memoryview]:
+    """Yield `chunks` in pieces, and report the bytes so far once each piece is consumed."""
+    sent_bytes = 0
+    for view in map(memoryview, chunks):
+        for start in range(0, len(view), _PROGRESS_BYTES):
+            yield (piece := view[start : start + _PROGRESS_BYTES])
+            on_progress(sent_bytes := sent_bytes + len(piece))
+
+
 class _ChunkPayload(aiohttp.Payload):
     """A request body of known length that is written without joining its chunks."""
 
     _autoclose = True
 
-    def __init__(self, chunks: Chunks, pacer: UploadPacer | None) -> None:
+    def __init__(
+        self,
+        chunks: Chunks,
+        pacer: UploadPacer | None,
+        on_progress: Callable[[int], None] | None = None,
+    ) -> None:
         super().__init__(chunks, content_type="application/octet-stream")
         self._size, self._pacer = sum(map(len, chunks)), pacer
+        self._on_progress = on_progress
 
     async def write(self, writer: AbstractStreamWriter) -> None:
         transport = cast(StreamWriter, writer).transport
+        chunks = (
+            _track_progress(self._value, self._on_progress) if self._on_progress else self._value
+        )
         try:
             if self._pacer is not None and transport is not None:
-                await self._pacer.write_chunks(transport, self._value, writer.write)
+                await self._pacer.write_chunks(transport, chunks, writer.write)
                 return
-            for chunk in self._value:
+            for chunk in chunks:
                 await writer.write(chunk)
         except asyncio.CancelledError:
             # A graceful close would keep sending the abandoned body to a slow node.
@@ -316,9 +335,11 @@ class Transport:
         idle_timeout_seconds: float | None = None,
         headers: Mapping[str, str] | None = None,
         is_paced: bool = False,
+        on_progress: Callable[[int], None] | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Send `message` as JSON or `chunks` as a binary body; yield the successful response."""
-        body = _ChunkPayload(chunks, self._select_pacer(is_paced)) if chunks is not None else None
+        pacer = self._select_pacer(is_paced)
+        body = _ChunkPayload(chunks, pacer, on_progress) if chunks is not None else None
         timeout = aiohttp.ClientTimeout(
             total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )

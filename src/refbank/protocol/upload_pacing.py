@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from refbank.system.sockets import set_optional_option
 
@@ -50,7 +50,7 @@ class UploadPacer:
     async def write_chunks(
         self,
         transport: asyncio.Transport,
-        chunks: Sequence[bytes | memoryview],
+        chunks: Iterable[bytes | memoryview],
         write: Callable[[memoryview], Awaitable[None]],
     ) -> None:
         """`write` must wait while the write buffer of `transport` is full."""

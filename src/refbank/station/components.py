@@ -14,7 +14,6 @@ from refbank.client.head_survey import is_revocation
 from refbank.client.sync_client import Client
 from refbank.errors import (
     AuthenticationError,
-    ConflictError,
     ForeignClusterError,
     UnavailableError,
 )
@@ -24,6 +23,7 @@ from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.approvals import Approvals
+from refbank.station.contributions.dimensions import adopt_dimension
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.floor import VersionFloor
@@ -219,23 +219,13 @@ class Components:
 
     def _fetch_dimension(self, timeout_seconds: float) -> int:
         part_type = self.bank.part_type_binding.fetch_part_type(timeout_seconds)
-        return self._adopt_dimension(part_type.dimension)
-
-    def _adopt_dimension(self, dimension: int) -> int:
-        with self.database.update_properties() as properties:
-            if properties.dimension not in (None, dimension):
-                raise ConflictError(
-                    f"state_directory holds patches of dimension {properties.dimension}, but "
-                    f"part_type={self.options.part_type!r} has dimension {dimension}"
-                )
-            properties.dimension = dimension
-        return dimension
+        return adopt_dimension(self.database, self.reference_set, part_type.dimension)
 
     def get_dimension(self, timeout_seconds: float) -> int:
         """A usable replica makes the cluster unnecessary."""
         replica = self.paths.replica
         if replica and self.paths.has_usable_replica() and (scorer := replica.get_scorer()):
-            return self._adopt_dimension(scorer.part_type.dimension)
+            return adopt_dimension(self.database, self.reference_set, scorer.part_type.dimension)
         self.binding.check_cluster(timeout_seconds)
         return self._fetch_dimension(timeout_seconds)
 

@@ -103,6 +103,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         part_type_id: str | None = None,
         skip_review: bool = False,
         receipt_signature: str | None = None,
+        restart_timeout_on_progress: bool = False,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
         """Store a summary durably. A resend returns the original receipt.
@@ -116,6 +117,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
         signature of an earlier receipt for the same vectors.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
+        With `restart_timeout_on_progress`, a slow upload times out only once it stops advancing.
         """
         query = create_message(
             ContributionQuery,
@@ -148,6 +150,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 # With the shape of `vectors`, which an error then quotes.
                 chunks=[*encode_array(rows.reshape(values.shape)), *filter(None, [trailer])],
                 admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
+                restart_timeout_on_progress=restart_timeout_on_progress,
             )
 
         async def send_upload(sent_id: str) -> Receipt:

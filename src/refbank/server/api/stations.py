@@ -15,6 +15,7 @@ from refbank.errors import AuthenticationError, NotFoundError, RefbankError
 from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
+from refbank.protocol.origins import Approval
 from refbank.protocol.stations import MAX_REPORT_BYTES, ReceivedReport, StationReport
 from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
@@ -75,7 +76,7 @@ class StationApi:
     def list_endpoints(self) -> list[Endpoint]:
         station = PART_TYPE + "/stations/{station_id}"
         item = PART_TYPE + "/contributions/{contribution_id}"
-        cancellations = station + "/cancellations"
+        cancellations, approvals = station + "/cancellations", station + "/withdrawn-approvals"
         retracted, withdrawn = item + "/retracted-vectors", item + "/withdrawn-vectors"
         reports = PART_TYPE + "/station-reports"
         report = reports + "/{station_id}"
@@ -84,6 +85,7 @@ class StationApi:
             Endpoint("GET", station + "/changes", self.list_station_changes, EVERYONE, "group"),
             Endpoint("GET", station + "/reviews", self.list_station_reviews, CONTRIBUTORS, "group"),
             Endpoint("POST", cancellations, self.cancel_sequence, CONTRIBUTORS, "group"),
+            Endpoint("POST", approvals, self.record_withdrawn_approval, CONTRIBUTORS, "group"),
             Endpoint("GET", item + "/approvals", self.list_approvals, CONTRIBUTORS, "group"),
             Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
             Endpoint("GET", withdrawn, self.export_withdrawn_vectors, CONTRIBUTORS, "group"),
@@ -130,6 +132,13 @@ class StationApi:
         _, uploads = await self._open_uploads(request)
         await uploads.cancel_sequence(station_id, message.sequence)
         return create_json_response(message)
+
+    async def record_withdrawn_approval(self, request: web.Request) -> web.Response:
+        _authorize_station(request, station_id := _get_station_id(request))
+        approval = await read_message(request, Approval)
+        _, uploads = await self._open_uploads(request)
+        await uploads.record_withdrawn_approval(station_id, approval)
+        return create_json_response(approval)
 
     async def list_approvals(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)

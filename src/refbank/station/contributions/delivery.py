@@ -263,6 +263,7 @@ class Delivery:
                     extractor_id=bank.extractor_id,
                     part_type_id=bank.part_type_id,
                     receipt_signature=entry.receipt_signature,
+                    restart_timeout_on_progress=True,
                     timeout_seconds=bank.timeout_seconds,
                 )
             except ConflictError:  # The disk is old or new, and the sequence was used before.

@@ -116,7 +116,7 @@ def create_keepalive_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 def _track_progress(chunks: Chunks, on_progress: Callable[[int], None]) -> Iterator[memoryview]:
     """Yield `chunks` in pieces, and report the bytes so far once each piece is consumed."""
     sent_bytes = 0
-    for view in map(memoryview, chunks):
+    for view in (memoryview(chunk) for chunk in chunks):
         for start in range(0, len(view), _PROGRESS_BYTES):
             yield (piece := view[start : start + _PROGRESS_BYTES])
             on_progress(sent_bytes := sent_bytes + len(piece))

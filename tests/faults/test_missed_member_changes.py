@@ -44,8 +44,8 @@ def add_voter(cluster):
     index = cluster.add_node_bundle(NodeSpec(voting=True))
     with open_client(cluster, 0) as client:
         client.add_member(cluster.members[index], **LIMIT)
-    cluster.start_node(index)
-    wait_until_admitted(cluster, 0)
+        cluster.start_node(index)
+        wait_until(lambda: client.get_status(**LIMIT).nodes[-1].admitted)
     return index
 
 
@@ -98,18 +98,15 @@ def test_first_node_of_a_grown_cluster_rejoins_with_any_disk(tmp_path):
                 assert client.get_manifest("a", **LIMIT).row_count == 20, disk
 
 
-def test_voter_that_missed_additions_forms_a_quorum_with_the_new_voters(tmp_path):
+def test_voter_that_missed_replacements_forms_a_quorum_with_the_new_voters(tmp_path):
     with LocalCluster(tmp_path / "cluster", 5, "etcd") as cluster:
         publish_vectors(cluster.create_client(), 1)
         cluster.kill_node(4)
         for old_index in (1, 2):
-            index = cluster.add_node_bundle(NodeSpec(voting=True))
             with open_client(cluster, 0) as client:
                 client.remove_member(f"node-{old_index}", is_replaced=True, **LIMIT)
-                cluster.kill_node(old_index)
-                client.add_member(cluster.members[index], **LIMIT)
-                cluster.start_node(index)
-                wait_until(lambda: client.get_status(**LIMIT).nodes[-1].admitted)
+            cluster.kill_node(old_index)
+            add_voter(cluster)
         cluster.kill_node(0)
         cluster.kill_node(3)
         cluster.start_node(4)
@@ -196,3 +193,30 @@ def test_second_voter_that_never_starts_can_be_removed(tmp_path, metadata, resta
         client.remove_member("node-1", **LIMIT)
         publish_vectors(client, 2)
         assert client.get_manifest("a", **LIMIT).row_count == 20
+
+
+def test_removed_node_that_knows_no_member_serves_nothing(tmp_path):
+    with LocalCluster(tmp_path, 1, scoring_node_count=1) as cluster:
+        cluster.stop_node(1)
+        with open_client(cluster, add_voter(cluster)) as client:
+            client.remove_member("node-1", **LIMIT)
+            client.remove_member("node-0", **LIMIT)
+        cluster.kill_node(0)
+        start_removed_node(cluster, 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a snapshot cannot know that its cluster has grown"
+)
+def test_snapshot_that_no_other_node_reaches_keeps_every_contribution(tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        take_snapshot(cluster, 0, tmp_path / "old")
+        add_voter(cluster)
+        publish_vectors(cluster.create_client(), 1)
+        cluster.kill_node(0)
+        cluster.kill_node(1)
+        restore_snapshot(cluster, 0, tmp_path / "old")
+        cluster.start_node(0)
+        with open_client(cluster, 0) as client:
+            publish_vectors(client, 2)
+            assert client.get_manifest("a", **LIMIT).row_count == 20

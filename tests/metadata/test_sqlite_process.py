@@ -1,9 +1,11 @@
 """A node's SQLite connections are in a process that a pause of the node does not stop."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import fcntl
 import itertools
+import sqlite3
 import threading
 
 import numpy as np
@@ -78,3 +80,29 @@ async def test_killed_process_fails_one_call_and_is_started_again(tmp_path):
     assert (await store.transact(reads=["key"])).records["key"].value == b"1"
     await store.close()
     assert not (tmp_path / "metadata.sqlite-wal").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="no process can take over another's SQLite locks"
+)
+async def test_store_process_that_is_frozen_within_a_write_blocks_no_other(tmp_path):
+    with contextlib.closing(LocalCluster(tmp_path, 3)) as cluster:
+        configs = [read_node_config(cluster.get_config_path(index)) for index in (0, 1)]
+    frozen, other = (open_metadata_store(config, list) for config in configs)
+    wal_path = tmp_path / "metadata.sqlite-wal"
+    await frozen.transact()
+    (process,) = list_store_processes(tmp_path / "metadata.sqlite")
+    # Its write waits for SQLite's own lock while it holds that of the log.
+    with contextlib.closing(sqlite3.connect(tmp_path / "metadata.sqlite")) as database:
+        database.execute("BEGIN IMMEDIATE")
+        writes = asyncio.gather(
+            *(frozen.transact(puts={"key": b"1"}) for _ in range(2)), return_exceptions=True
+        )
+        await asyncio.to_thread(wait_until, lambda: is_locked(wal_path))
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    try:
+        assert (await other.transact(puts={"key": b"2"})).succeeded
+    finally:
+        process.resume()
+        await asyncio.gather(writes, frozen.close(), other.close())

@@ -89,7 +89,7 @@ class Node:
             config.data_directory / CATALOG_FILE_NAME, config.members, self.keyring
         )
         self.transport = create_node_transport(config, self.catalog)
-        self._removal = removal = OwnRemoval(
+        self.removal = removal = OwnRemoval(
             config.member,
             self.keyring.credential.credential_id,
             self.catalog,
@@ -198,7 +198,7 @@ class Node:
     @property
     def is_ready(self) -> bool:
         """Whether it may answer: it has heard from its reachable peers, and is not stale."""
-        if self.identity.is_superseded or self._removal.is_removed:
+        if self.identity.is_superseded or self.removal.is_removed:
             return False
         is_current = self.rejoin is None or self.rejoin.can_score
         return is_current and self._has_kernels and self.peers.has_completed_round
@@ -264,7 +264,7 @@ class Node:
             run_periodically(self.scoring.supervise_threads, 0.5),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
             run_periodically(self.catalog.save_catalog, 5.0, changed),
-            run_periodically(self._removal.save_marker, 1.0),
+            run_periodically(self.removal.save_marker, 1.0),
             run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
@@ -278,6 +278,7 @@ class Node:
             loops += [
                 self.rejoin.run(),
                 run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),
+                run_periodically(self._announcer.announce_removals, 3.0),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
                 run_periodically(self.merges.start_merges, POLL_INTERVAL_SECONDS),
                 run_periodically(self.archives.maintain_archives, 2.0, changed),

@@ -24,7 +24,11 @@ from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.archive.blob_download import SIZE_HEADER
 from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.cluster.catalog import CatalogUpdate
-from refbank.server.cluster.member_announcements import CATALOG_PATH, MAX_CATALOG_BYTES
+from refbank.server.cluster.member_announcements import (
+    CATALOG_PATH,
+    MAX_CATALOG_BYTES,
+    REMOVAL_PATH,
+)
 from refbank.server.cluster.member_history import get_members_revision
 from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
@@ -51,6 +55,7 @@ class InternalApi:
             Endpoint("GET", "/internal/report", self.get_report, NODES),
             Endpoint("GET", CATALOG_PATH, self.read_catalog, NODES),
             Endpoint("POST", CATALOG_PATH, self.update_catalog, NODES),
+            Endpoint("POST", REMOVAL_PATH, self.record_removal, NODES),
             Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
             Endpoint("GET", part_type + "/packs", self.list_packs, NODES),
@@ -103,6 +108,11 @@ class InternalApi:
         )
         node.catalog.apply_peer_update(update, prevails=prevails)
         await node.catalog.save_revocations()
+        return web.Response()
+
+    async def record_removal(self, _: web.Request) -> web.Response:
+        self._node.removal.record_refusal()
+        await self._node.removal.save_marker()
         return web.Response()
 
     async def store_blobs(self, request: web.Request) -> web.Response:

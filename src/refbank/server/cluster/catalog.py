@@ -17,7 +17,11 @@ from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
-from refbank.server.cluster.member_history import get_members_revision, have_diverged
+from refbank.server.cluster.member_history import (
+    decode_removed_members,
+    get_members_revision,
+    have_diverged,
+)
 from refbank.server.concurrency import Signal
 from refbank.server.keyring import Keyring
 from refbank.storage.metadata import Record
@@ -123,6 +127,7 @@ class Catalog:
         self._confirmed_at: float | None = None  # by time.monotonic
         self.members = {member.node_id: member for member in initial_members}
         self.node_ids_by_url = {member.url: member.node_id for member in initial_members}
+        self.removed_members: list[Member] = []
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.tombstones: dict[str, Tombstone] = {}  # by part type ID
@@ -314,7 +319,9 @@ class Catalog:
         if self.has_members_record:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
             self.members = {member.node_id: member for member in members}
-            self.node_ids_by_url = {member.url: member.node_id for member in members}
+            removed = decode_removed_members(self._records)  # An older release does not update it.
+            self.removed_members = [m for m in removed if m.node_id not in self.members]
+            self.node_ids_by_url = {m.url: m.node_id for m in (*removed, *members)}
         self.identity = decode_identity(self._records)
         previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)
         tombstones = self._decode_prefix(keys.TOMBSTONES, list[Tombstone]).values()

@@ -12,6 +12,7 @@ CLUSTER_ID = "catalog/cluster-id"  # never changes; every write is conditional o
 IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore adds
 MEMBERS = "catalog/members"
 MEMBER_HISTORY = "catalog/member-history"  # the earlier revisions of MEMBERS; written with it
+REMOVED_MEMBERS = "catalog/removed-members"  # the last ones, which the voters notify
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
 TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types

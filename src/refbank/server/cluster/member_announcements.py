@@ -2,10 +2,12 @@
 
 A node sends heartbeats only to the members in its own catalog or bundle. After a change of the
 members, a node that was down, or has an old or empty disk, may know none that still runs.
+A removed node is told only that, since it may no longer read the catalog.
 """
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import functools
 import random
@@ -20,6 +22,7 @@ from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 
 CATALOG_PATH = "/internal/catalog"
+REMOVAL_PATH = "/internal/removal"
 MAX_CATALOG_BYTES = 2**26
 ANNOUNCEMENT_INTERVAL_SECONDS = 1.0
 _TIMEOUT_SECONDS = 10.0
@@ -30,22 +33,39 @@ class MemberAnnouncer:
     def __init__(self, catalog: Catalog, peers: Peers, transport: Transport) -> None:
         self._catalog, self._peers, self._transport = catalog, peers, transport
         self._requests = SingleFlight()
+        self._notified: set[Member] = set()  # removed members that have stored their removal
 
     def _may_lack_members(self, member: Member) -> bool:
         state = self._peers.get_state(member)
         return state is None or not state.knows_members(self._catalog.members_revision)
 
+    def _has_quorum(self) -> bool:
+        return self._peers.has_quorum() and bool(self._peers.list_admitted([self._peers.member]))
+
     async def _send_catalog(self, member: Member, message: msgspec.Raw) -> None:
-        has_quorum = self._peers.has_quorum() and self._peers.list_admitted([self._peers.member])
         with contextlib.suppress(RefbankError):
             await self._transport.request_bytes(
                 member.url,
                 "POST",
                 CATALOG_PATH,
-                query={"has_quorum": 1 if has_quorum else None},
+                query={"has_quorum": 1 if self._has_quorum() else None},
                 message=message,
                 timeout_seconds=_TIMEOUT_SECONDS,
             )
+
+    async def _send_removal(self, member: Member) -> None:
+        with contextlib.suppress(RefbankError):
+            await self._transport.request_bytes(
+                member.url, "POST", REMOVAL_PATH, timeout_seconds=_TIMEOUT_SECONDS
+            )
+            self._notified.add(member)
+
+    async def announce_removals(self) -> None:
+        self._notified.intersection_update(self._catalog.removed_members)
+        if self._peers.member.is_voter and self._has_quorum():
+            members = [m for m in self._catalog.removed_members if m not in self._notified]
+            sample = random.sample(members, min(len(members), _MAX_REQUEST_COUNT))
+            await asyncio.gather(*map(self._send_removal, sample))
 
     async def announce_members(self) -> None:
         catalog, running_ids = self._catalog, self._requests.tasks.keys()

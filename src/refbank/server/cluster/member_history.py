@@ -1,4 +1,4 @@
-"""Recognizes two catalogs of one epoch that no single metadata store has produced. No I/O.
+"""The catalog's records of earlier members, which also expose a fork's catalog. No I/O.
 
 Snapshots from before a cluster's growth can be a majority of the members that they know. Their
 catalog then has valid signatures, and its revision can exceed that of the real one.
@@ -6,14 +6,16 @@ catalog then has valid signatures, and its revision can exceed that of the real 
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from refbank.protocol.messages import Member
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
 _MAX_REVISION_COUNT = 1000
+_MAX_REMOVED_COUNT = 256
 
 
 def get_members_revision(records: Mapping[str, Record]) -> int:
@@ -28,9 +30,23 @@ def _list_member_revisions(records: Mapping[str, Record]) -> list[int]:
     return [*msgspec.json.decode(earlier.value, type=list[int]), revision]
 
 
-def encode_member_history(records: Mapping[str, Record]) -> bytes:
-    """Return MEMBER_HISTORY for a transaction that replaces the MEMBERS of `records`."""
-    return msgspec.json.encode(_list_member_revisions(records)[-_MAX_REVISION_COUNT:])
+def decode_removed_members(records: Mapping[str, Record]) -> list[Member]:
+    record = records.get(keys.REMOVED_MEMBERS)
+    return msgspec.json.decode(record.value, type=list[Member]) if record else []
+
+
+def encode_member_history(
+    records: Mapping[str, Record], members: Sequence[Member], changed: Sequence[Member]
+) -> dict[str, bytes]:
+    """Return the puts that accompany a change of `members`, those of `records`, to `changed`."""
+    node_ids, urls = {m.node_id for m in changed}, {m.url for m in changed}
+    earlier = [*decode_removed_members(records), *members]
+    removed = [m for m in earlier if m.node_id not in node_ids and m.url not in urls]
+    revisions = _list_member_revisions(records)
+    return {
+        keys.MEMBER_HISTORY: msgspec.json.encode(revisions[-_MAX_REVISION_COUNT:]),
+        keys.REMOVED_MEMBERS: msgspec.json.encode(removed[-_MAX_REMOVED_COUNT:]),
+    }
 
 
 def have_diverged(first: Mapping[str, Record], second: Mapping[str, Record]) -> bool:

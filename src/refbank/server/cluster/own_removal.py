@@ -40,6 +40,10 @@ class OwnRemoval:
         is_revoked = self._is_refused or self._credential_id in catalog.revoked_ids
         return is_revoked or bool(self._refusing_ids) or self._member.node_id not in catalog.members
 
+    def record_refusal(self) -> None:
+        """Record a storage node's word that this node has been removed."""
+        self._is_refused, self._refused_at = True, time.monotonic()
+
     def record_heartbeat(
         self, peer: Member, error: RefbankError | None, reaches_voter: bool
     ) -> None:
@@ -54,7 +58,7 @@ class OwnRemoval:
             if age_seconds is not None and time.monotonic() - age_seconds > self._refused_at:
                 self._is_refused = False
         elif is_refused and peer.group is not None:
-            self._is_refused, self._refused_at = True, time.monotonic()
+            self.record_refusal()
         elif is_refused and peer.site == self._member.site and not reaches_voter:
             self._refusing_ids.add(peer.node_id)
 

@@ -71,11 +71,11 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     feature_level: int = 0  # of its release
     shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
     loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
-    members_revision: int | None = None  # of its catalog; None from a release before 0.5.0
+    members_revision: int = -1  # of its catalog; -1 from a release before 0.5.0
     awaits_witnesses: bool = False  # see witness_wait.py
 
     def knows_members(self, members_revision: int) -> bool:
-        return self.members_revision in (None, members_revision)
+        return self.members_revision in (-1, members_revision)
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

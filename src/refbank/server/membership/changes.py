@@ -91,14 +91,14 @@ class Membership:
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
             snapshot = await self._metadata.transact(
-                reads=[*checked_keys, keys.MEMBER_HISTORY, keys.PART_TYPES]
+                reads=[*checked_keys, keys.MEMBER_HISTORY, keys.REMOVED_MEMBERS, keys.PART_TYPES]
             )
             members = self.decode_members(snapshot)
             if (changed := await change(members, snapshot)) == members:
                 return
             puts = {
                 keys.MEMBERS: msgspec.json.encode(changed),
-                keys.MEMBER_HISTORY: encode_member_history(snapshot.records),
+                **encode_member_history(snapshot.records, members, changed),
                 keys.CATALOG_CHANGED: b"1",
             }
             removed = [m for m in members if m.group is not None and m not in changed]

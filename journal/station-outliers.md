@@ -57,3 +57,6 @@ in, until the next explicit calibration; the cluster's comparison of thresholds 
 meanwhile would use the inflated threshold. The first version also lowered the threshold of the 0.1.0
 and 0.2.0 fixtures by 1.4%, for a natural outlier that did not determine it. Now an upgrade changes a
 threshold only if outliers raise it by more than 2%.
+
+**Later changes:** [young banks](bug-young-bank-calibration.md) are refused, and a recalibration
+[can add outliers](bug-stained-calibration-part.md).

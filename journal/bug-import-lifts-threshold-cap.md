@@ -1,0 +1,23 @@
+# A replacement PC lost the threshold cap
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** After the export, the bank grew and lost those rows again. The old PC stayed at
+2.24 with `needs_recalibration`. The import gave 3.12 without it, and up to 43 of 50 defects passed.
+
+**Cause.** An export holds the lowest threshold as of its own time.
+
+**Fix.** Every old version can be scored, and only a removal raises a threshold. So the import
+recalibrates on the versions just before the 4 latest and the 4 largest retractions or withdrawals,
+and the 4 largest rises of the coverage radius, and chains the cap through them. Exports of earlier
+releases gain that too.
+
+**Rejected.** Reports are soft state, so they forget the cap of a PC that has been dead for a day. A
+durable record would be a new write path, and would be missing for the PCs of today.
+
+**Cost.** An import more than one version after its export needs the cluster, and a node rebuilds up
+to 12 old indexes. The cap may be lower than that of an old PC that skipped such a version. If the
+lowest threshold preceded none of the 12 removals, the cap is the lowest of those that were scored.
+
+**Test.** `test_an_import_keeps_the_cap_that_was_reached_after_the_export` in
+`tests/station/test_accepted_parts.py`.

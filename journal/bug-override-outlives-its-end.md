@@ -1,0 +1,23 @@
+# An override outlived its defect's failure, and an import
+
+**Found by** an independent tester of the station.
+
+**How it showed.** On an idle line, the covering contribution was retracted, and another station sent
+the same defect. It passed under the old override. An import kept the override of a defect that the
+station already had.
+
+**Cause.** An override ended only if a report found the calibration on the newest version, and nothing
+requested that recalibration. The import skipped a known digest.
+
+**Fix.** Reports and verdicts both end an override, as soon as the defect's score exceeds the finished
+threshold or the cap, and a report requests the recalibration. That alone misses versions that the
+station never sees, as while it is off. So an override also stores the rows that cover the defect. If
+other rows cover it later, the station asks whether the old ones left before the new ones came. An
+import always rewrites its defects.
+
+**Cost.** If the covering rows have changed and the cluster cannot say when, the override is
+suspended until it can, or until the operator repeats it. It ends too early if a third contribution
+bridged the gap and was removed as well, all unseen.
+
+**Tests.** In `tests/station/test_known_defects.py`,
+`test_an_override_ends_if_the_defect_failed_on_a_version_that_was_skipped` and the two after it.

@@ -1,0 +1,13 @@
+# Leads on calibration and known defects
+
+The independent testers of the station and of the clients listed these.
+
+| Lead | Result |
+| --- | --- |
+| A low `min_patch_count` reads an approved grid as its rows | [Fixed](bug-batch-of-parts-passes.md) |
+| The parts file is verified only at the opening | [Fixed](bug-truncated-calibration-file.md) |
+| A deleted known-defect file is forgotten | [Fixed](bug-lost-defect-file.md) |
+| `close()` waits for a calibration's camera; an interrupt deletes the stored parts | [Fixed](bug-close-races-with-calls.md) |
+| A NumPy timeout, `allow_other_station="false"`, a 2-D `memoryview` | [Fixed](bug-unchecked-station-arguments.md) |
+| An audit record that cannot be encoded blocks later ones | Ruled out by reading: `create_record` replaces surrogates in the reason, `part_id` must be printable and becomes a `str`, and the clock's value becomes a `float`. No other field comes from the caller |
+| A frame whose second half is a copy of its first passes | Ruled out for images: all 20 such tutorial plates were stopped with ResNet-50, and with DINOv2, and none had a repeated patch. A copy of synthetic patches does pass, since it is an array of good patches, like that of any earlier good part. A check for repeats would find no camera fault, and would refuse saturated backgrounds |

@@ -9,10 +9,13 @@ them at load.
 **Fix.** Opening stored arrays, on nodes and stations, checks every dtype, length, count and offset.
 It derives the chunks from the leaves with the encoder's own function, and compares them.
 
-**What remains.** A wrong code or bound in a well-formed index still gives wrong answers. Only a search
-for every row shows that, which `refbank verify` runs. It costs 25 to 90% of a build, and was not tried
-at each load.
+A wrong code or bound in a well-formed index shows only in a search for every row. A restore now runs
+that search, and uploads no shard of a version that fails it, so the cluster recomputes them.
 
-**Cost.** Two passes over a shard's row IDs when it is opened. No search changes.
+**What remains.** A node does not run it on an index that a storage node has built. It costs 25 to 90%
+of a build, and guards against memory errors and malicious nodes, which no promise covers.
 
-**Test.** `tests/search/test_offset_checks.py`.
+**Cost.** Two passes over a shard's row IDs when it is opened. A restore loads and searches each
+shard once.
+
+**Test.** `tests/search/test_offset_checks.py` and `test_restore_recomputes_shards_with_wrong_codes`.

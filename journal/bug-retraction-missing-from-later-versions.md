@@ -10,6 +10,10 @@ about 20 s, so no deadline was at risk.
 the attempt cancelled and the budget used. 150 s, a budgeted merge of 90 s and the longest admitted
 upload of 600 s stay below P5's 900 s.
 
+A backup also lacked every unpublished removal. It now reads them before the head, and a restore applies
+them before stations resume. Waiting for their version instead would stop backups just when publishing
+is stuck (`test_a_backup_holds_unpublished_removals`).
+
 **What remains.** A retraction that takes longer still spans versions.
 
 - A version without the rows needs a new certificate for every vector that they covered. Replacing

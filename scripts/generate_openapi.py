@@ -166,6 +166,9 @@ OPERATIONS = {
         "List the acknowledged contributions that no version lists yet.",
         list[ledger.ContributionRecord],
     ),
+    "get_pending_removals": Operation(
+        "List the retractions and withdrawals that await a version.", ledger.PendingRemovals
+    ),
     "approve_contribution": Operation("Acknowledge a held upload.", ledger.Receipt),
     "reject_contribution": Operation(
         "Delete a held upload for good.", reviews.HeldContribution, reviews.RejectionRequest

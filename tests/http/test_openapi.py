@@ -94,6 +94,7 @@ def test_every_operation_answers_as_described(
     call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
     call("check_admission", **door, row_count=10)
     call("list_pending_contributions", **door)
+    call("get_pending_removals", **door)
     call("get_merge_progress", **door)
     with pytest.raises(errors.HeldForReviewError) as held:
         admin_client.submit_contribution(

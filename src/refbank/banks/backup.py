@@ -14,7 +14,7 @@ from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifes
 from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
-from refbank.protocol.ledger import Retraction
+from refbank.protocol.ledger import PendingRemovals, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
@@ -31,6 +31,7 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     version: int  # 0 before the first version
     digest: str | None
     unmatched_retractions: tuple[Retraction, ...] = ()
+    pending_removals: PendingRemovals = PendingRemovals()
 
 
 class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):

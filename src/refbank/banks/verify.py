@@ -109,7 +109,7 @@ class _Verifier:
         if not check.passed:
             return
         if check_shards:
-            yield self._check_shards(row_ids)
+            yield self.check_shards(row_ids)
         index = ExactIndex.build(
             self._reader.read_vectors(row_ids), row_ids=row_ids, thread_count=self._thread_count
         )
@@ -182,7 +182,7 @@ class _Verifier:
         detail = f"{len(row_ids)} rows, {invalid_count} retracted, withdrawn or unacknowledged"
         return Check("rows", bool(passed), detail)
 
-    def _check_shards(self, row_ids: VectorIds) -> Check:
+    def check_shards(self, row_ids: VectorIds) -> Check:
         blobs, layouts = self._store.blobs, self._manifest.shards
         router = Router.decode(blobs.read(self._manifest.router))
         if router.shard_count != len(layouts):
@@ -273,6 +273,12 @@ class _Verifier:
         detail = f"factor {factor:.6g}, recorded {manifest.certified_factor:.6g}, limit {limit:.6g}"
         passed = factor <= limit and _is_close(factor, manifest.certified_factor)
         yield Check("certificate", passed, detail)
+
+
+def verify_shards(store: PartTypeStore, manifest: Manifest, thread_count: int) -> Check:
+    """Check only that a search of the version's shards finds exactly its rows."""
+    row_ids = replay_row_changes(store.blobs, manifest)
+    return _Verifier(store, manifest, thread_count, None).check_shards(row_ids)
 
 
 def verify_version(

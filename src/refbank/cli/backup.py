@@ -42,7 +42,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     get_cluster_id,
 )
-from refbank.protocol.ledger import Retraction
+from refbank.protocol.ledger import PendingRemovals, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -96,6 +96,13 @@ def _list_unmatched_retractions(client: Client, part_type: str) -> tuple[Retract
         return tuple(item.retraction for item in client.list_unmatched_retractions(part_type))
     except NotFoundError:  # A node of release 0.3.0 has no such endpoint.
         return ()
+
+
+def _get_pending_removals(client: Client, part_type: str) -> PendingRemovals:
+    try:
+        return client.get_pending_removals(part_type)
+    except NotFoundError:  # A node of release 0.4.0 has no such endpoint.
+        return PendingRemovals()
 
 
 def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
@@ -213,6 +220,7 @@ def run_backup_command(
             version, digest = 0, None
             # Before the head, which then lists those that are matched and published meanwhile.
             unmatched = _list_unmatched_retractions(client, part_type.name)
+            pending = _get_pending_removals(client, part_type.name)
             if (head := find_manifest(client, part_type.name)) is not None:
                 blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
                 copies.append(_copy_version(client, blobs, head, verify))
@@ -223,6 +231,7 @@ def run_backup_command(
                     version=version,
                     digest=digest,
                     unmatched_retractions=unmatched,
+                    pending_removals=pending,
                 )
             )
         index = BackupIndex(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import sys
 import time
 from collections.abc import Sequence
@@ -21,7 +22,8 @@ from refbank.banks.backup import (
     read_backup_index,
     undelete_entries,
 )
-from refbank.banks.store import read_manifest
+from refbank.banks.store import PartTypeStore, read_manifest
+from refbank.banks.verify import verify_shards
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.cli.backup import (
     BackupArgument,
@@ -44,9 +46,12 @@ from refbank.protocol.credentials import (
     validate_unlisted_id,
 )
 from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
-from refbank.storage.blobs import BlobStore
+from refbank.protocol.withdrawals import RowSelection
+from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.system.cores import count_available_cores
 
 _CONCURRENT_UPLOAD_COUNT = 4
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
@@ -63,9 +68,21 @@ async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> 
                 await restore.restore_pack(name, digest)
 
 
+def _has_valid_shards(blobs: BlobStore, digest: str) -> bool:
+    store = PartTypeStore(blobs.directory.parent)
+    store.blobs.keeps_corrupt_files = True
+    try:
+        return verify_shards(store, store.read_manifest(digest), count_available_cores()).passed
+    except (InvalidInputError, MissingBlobError):
+        return False
+
+
 async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
     name, (permanent, recomputable) = entry.part_type.name, list_entry_blobs(directory, entry)
     blobs = open_backup_blobs(directory, name, entry.part_type.part_type_id)
+    if entry.digest and not await asyncio.to_thread(_has_valid_shards, blobs, entry.digest):
+        print(f"note: the cluster recomputes the shards of part_type={name!r}", file=sys.stderr)
+        recomputable = []
     await _upload_packs(restore, name, blobs)
     missing = await restore.find_missing_blobs(name, permanent + recomputable)
     with create_progress() as progress:
@@ -123,6 +140,32 @@ async def _restore_entries(
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest)
+
+
+def _repeat_removals(client: Client, entry: BackupEntry) -> None:
+    """Record the removals that the restored version lacks, and wait until they are applied."""
+    name, removed_ids = entry.part_type.name, list[str]()
+    for item in entry.pending_removals.withdrawals:
+        rows = RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)
+        try:
+            result = client.withdraw_rows(name, [rows], reason=item.reason, approval=item.approval)
+            removed_ids += result.contribution_ids
+        except NotFoundError:
+            print(
+                f"warning: the backup lacks contribution_id={item.contribution_id} of part_type="
+                f"{name!r}; if it is resent, repeat its withdrawal: {item.reason!r}",
+                file=sys.stderr,
+            )
+    retractions = (*entry.unmatched_retractions, *entry.pending_removals.retractions)
+    for reason, group in itertools.groupby(retractions, lambda retraction: retraction.reason):
+        records = client.retract_contributions(
+            name, [r.contribution_id for r in group], reason=reason
+        )
+        removed_ids += (
+            r.receipt.contribution_id for r in records if isinstance(r, ContributionRecord)
+        )
+    if removed_ids:
+        client.wait_until_retracted(name, removed_ids, _PUBLICATION_TIMEOUT_SECONDS)
 
 
 def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
@@ -257,10 +300,7 @@ def run_restore_command(
                 )
             )
         for entry in index.entries:  # No station resends before the next step.
-            for item in entry.unmatched_retractions:
-                client.retract_contribution(
-                    entry.part_type.name, item.contribution_id, reason=item.reason
-                )
+            _repeat_removals(client, entry)
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)

@@ -188,6 +188,7 @@ class Client:
     get_signed_head = _make_blocking(AsyncClient.get_signed_head)
     check_signed_head = _make_blocking(AsyncClient.check_signed_head)
     list_unmatched_retractions = _make_blocking(AsyncClient.list_unmatched_retractions)
+    get_pending_removals = _make_blocking(AsyncClient.get_pending_removals)
     find_approval = _make_blocking(AsyncClient.find_approval)
     withdraw_rows = _make_blocking(AsyncClient.withdraw_rows)
     withdraw_approval = _make_blocking(AsyncClient.withdraw_approval)

@@ -114,6 +114,13 @@ class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):
     state: Literal["unmatched"]
 
 
+class PendingRemovals(msgspec.Struct, frozen=True, kw_only=True):
+    """What is acknowledged but unpublished. A version may already apply some `retractions`."""
+
+    retractions: tuple[Retraction, ...] = ()
+    withdrawals: tuple[Withdrawal, ...] = ()
+
+
 class Novelty(msgspec.Struct, frozen=True, kw_only=True):
     """Distances from a contribution's vectors to the bank that it was merged into."""
 

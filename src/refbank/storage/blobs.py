@@ -101,6 +101,7 @@ class BlobStore:
         create_directory(directory)
         self.directory = directory
         self.packs, self._prefix = Packs(directory / "packs"), f"{directory}{os.sep}"
+        self.keeps_corrupt_files = False  # for a backup that is restored, which may be read-only
         self.corrupt_count = 0  # blobs that a read found corrupt and removed
 
     @property
@@ -266,6 +267,8 @@ class BlobStore:
 
     def _check_digest(self, digest: str, found_digest: str, file: BlobFile) -> None:
         if found_digest != digest:
+            if self.keeps_corrupt_files:
+                raise CorruptBlobError(digest)
             if file.pack_name is None:
                 self.delete(digest)
             else:

@@ -10,6 +10,7 @@ from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.ledger import LedgerCalls
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.ledger import PendingRemovals
 from refbank.protocol.origins import Approval
 from refbank.protocol.withdrawals import (
     MAX_WITHDRAWN_CONTRIBUTION_COUNT,
@@ -28,6 +29,13 @@ class WithdrawalCalls(LedgerCalls):
         path = format_path(part_type, "vectors", int(vector_id), "approval")
         with explain_missing_endpoint():
             return await self._request("GET", path, ApprovalSelection, timeout_seconds)
+
+    async def get_pending_removals(
+        self, part_type: str, *, timeout_seconds: float = TIMEOUT
+    ) -> PendingRemovals:
+        """Return the retractions and withdrawals that await a version, from a quorum."""
+        path = format_path(part_type, "pending-removals")
+        return await self._request("GET", path, PendingRemovals, timeout_seconds)
 
     async def withdraw_rows(
         self,

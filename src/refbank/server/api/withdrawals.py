@@ -33,8 +33,9 @@ class WithdrawalApi:
         self._node = node
 
     def list_endpoints(self) -> list[Endpoint]:
-        vector = PART_TYPE + "/vectors/{vector_id}"
+        vector, pending = PART_TYPE + "/vectors/{vector_id}", PART_TYPE + "/pending-removals"
         return [
+            Endpoint("GET", pending, self.get_pending_removals, READERS, "group"),
             Endpoint("GET", vector, self.trace_vector, EVERYONE, "group"),
             Endpoint("GET", vector + "/approval", self.find_approval, READERS, "group"),
             Endpoint("POST", PART_TYPE + "/withdrawals", self.withdraw_rows, CONTRIBUTORS, "group"),
@@ -65,6 +66,10 @@ class WithdrawalApi:
         archive, withdrawals = await self._open_ledger(request)
         record = await self._find_record(archive, vector_id)
         return create_json_response(await withdrawals.find_approval(record, vector_id))
+
+    async def get_pending_removals(self, request: web.Request) -> web.Response:
+        _, withdrawals = await self._open_ledger(request)
+        return create_json_response(await withdrawals.read_pending_removals())
 
     async def withdraw_rows(self, request: web.Request) -> web.Response:
         message = await read_message(request, WithdrawalRequest)

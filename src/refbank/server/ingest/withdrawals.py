@@ -11,7 +11,7 @@ import msgspec
 
 from refbank.banks.origins import read_origins
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
-from refbank.protocol.ledger import Contribution, ContributionRecord, Withdrawal
+from refbank.protocol.ledger import Contribution, ContributionRecord, PendingRemovals, Withdrawal
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.origins import Approval, Origins
@@ -56,6 +56,11 @@ class Withdrawals:
         return await self._archive.fetcher.read_locally(
             read_origins, self._archive.store.blobs, blob
         )
+
+    async def read_pending_removals(self) -> PendingRemovals:
+        result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
+        tail = Tail.decode(result.records, self._name)
+        return PendingRemovals(retractions=tail.retractions, withdrawals=tail.withdrawals)
 
     async def trace_row(self, record: ContributionRecord, vector_id: int) -> ContributionRecord:
         """Return the published `record` with the origin of its row `vector_id`."""

@@ -1,0 +1,73 @@
+"""A restored bank has no removed rows and no wrong index, whatever its backed-up version had."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from refbank.banks.backup import open_backup_blobs, read_backup_index, write_backup_index
+from refbank.banks.segments import read_segment, write_segment
+from refbank.banks.store import read_manifest
+from refbank.protocol.manifests import encode_manifest
+from refbank.protocol.withdrawals import RowSelection
+from refbank.testing import LocalCluster
+
+# Keeps a node from merging while the marker exists.
+SITE_MODULE = """
+import os
+from refbank.server.merging import decisions
+should_take_lease = decisions.should_take_lease
+decisions.should_take_lease = lambda *arguments: (
+    not os.path.exists(os.environ["NO_MERGE_MARKER"]) and should_take_lease(*arguments)
+)
+"""
+
+
+@pytest.fixture
+def client(cli, tmp_path, monkeypatch, create_rows):
+    (tmp_path / "sitecustomize.py").write_text(SITE_MODULE)
+    environment = {"PYTHONPATH": str(tmp_path), "NO_MERGE_MARKER": str(tmp_path / "no-merge")}
+    with LocalCluster(tmp_path / "old", 1, environment=environment) as cluster:
+        monkeypatch.setenv("REFBANK_CONFIG", str(cluster.client_config_path))
+        client = cluster.create_client()
+        client.create_part_type("door", 16, 1000, shard_count=1)
+        for seed in 0, 1:
+            rows = create_rows(200, seed)
+            client.wait_until_published(
+                client.submit_contribution("door", rows, station_id="s", sequence=seed)
+            )
+        yield client
+
+
+def test_a_backup_holds_unpublished_removals(cli, client, create_rows):
+    Path("no-merge").touch()
+    first_id, second_id = client.list_contribution_ids("door")
+    client.retract_contribution("door", first_id, reason="a lamp failed")
+    selection = RowSelection(contribution_id=second_id, row_indices=(0, 1))
+    client.withdraw_rows("door", [selection], reason="a scratch")
+    cli.read_text("backup", "backup")
+    assert client.get_manifest("door").row_count == 400
+    with LocalCluster("new", 1) as cluster:
+        for _ in range(2):
+            cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+            rows = cluster.create_client().export_vectors("door")
+            np.testing.assert_array_equal(rows, create_rows(200, 1)[2:])
+
+
+def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
+    cli.read_text("backup", directory := Path("backup"))
+    index, blobs = read_backup_index(directory), open_backup_blobs(directory, "door")
+    head, replace = read_manifest(blobs, index.entries[0].digest), msgspec.structs.replace
+    arrays = read_segment(blobs, head.shards[0].base, "shard-base")
+    arrays["codes"] = np.full_like(arrays["codes"], 0x4F)
+    layout = replace(head.shards[0], base=write_segment(blobs, "shard-base", **arrays))
+    digest = blobs.write([encode_manifest(replace(head, shards=(layout,)))])
+    write_backup_index(
+        directory, replace(index, entries=(replace(index.entries[0], digest=digest),))
+    )
+    with LocalCluster("new", 1) as cluster:
+        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+        result = cluster.create_client().score_patches("door", create_rows(200, 0))
+        assert result.distances.max() == 0
+        cli.read_text("verify", "door", "-c", cluster.client_config_path)

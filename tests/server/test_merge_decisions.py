@@ -47,6 +47,8 @@ ENTRY_KEY, RESET_KEY = keys.format_contribution_key("p", "c1"), keys.DISK_RESETS
         ({"lease": Record(b"b/1", 7), "lease_changed_at": 300.0}, 307),
         ({"lease": Record(b"aa/1", 7), "node_id": "b"}, 99),
         ({"lease": Record(b"a/1", 7)}, 0),
+        ({"lease": Record(b"a/1", 7), "node_id": "c"}, 101),
+        ({"lease": Record(b"a/1", 7), "is_lease_known": False}, 103),  # It has restarted.
         ({"candidate_ids": ["b", "a"]}, 102),
         ({"candidate_ids": ["a"]}, None),
         ({"candidate_ids": ["a", "b"], "group_size": 4}, None),

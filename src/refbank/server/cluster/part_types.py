@@ -125,7 +125,8 @@ async def update_part_type(
     With `revision`, a request that arrives after a later change does not undo that.
 
     A new capacity rewrites the pending key. That fails the commit of a running merge, so every
-    version that is committed afterwards has the new capacity, if that bank fits on the disks.
+    version that is committed afterwards has the new capacity, unless that bank does not fit on the
+    disks, or its merge would delay ledger entries for too long.
     """
     name = part_type.name
     coordinator = FencedCoordinator(coordinator, name, part_type.part_type_id)

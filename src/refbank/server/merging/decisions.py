@@ -24,6 +24,10 @@ _SHORT_ROUND_SECONDS = 5.0
 _MAX_UNHELD_ROUND_COUNT = 3
 _MAX_UNHELD_SECONDS = 150.0
 _MAX_HELD_STATION_SECONDS = 30.0
+_MAX_OPTIONAL_HOLD_SECONDS = 10.0  # below the time for which a request waits for a hold's end
+
+_MAX_RESIZE_SECONDS = 150.0  # for which a new capacity may delay ledger entries
+_RESIZE_STEP_DIVISOR = 4
 
 _RESTART_SECONDS = 10.0  # to start a worker and load the bank
 _MAX_REPEATED_SECONDS = 60.0
@@ -57,6 +61,7 @@ class LeaseView:
     batch_end_at: float
     lease: Record | None
     lease_changed_at: float  # when this node first saw the lease's revision, or its absence
+    is_lease_known: bool = True  # False if another process of this node, or another node, took it
 
 
 def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: float) -> float:
@@ -76,7 +81,13 @@ def should_take_lease(view: LeaseView, now: float) -> bool:
     if view.lease is None:
         start_at = max(view.batch_end_at, view.lease_changed_at)
     elif view.lease.value.decode().partition("/")[0] == view.node_id:
-        return True  # left by a merge of this node that has ended
+        # Its merge has ended. A node that crashed in it may crash again, so the others go first.
+        delay_seconds = LEASE_SECONDS + _RANK_DELAY_SECONDS * len(view.candidate_ids)
+        return (
+            view.is_lease_known
+            or view.group_size == 1
+            or now >= view.lease_changed_at + delay_seconds
+        )
     else:
         start_at = view.lease_changed_at + LEASE_SECONDS
     return now >= start_at + _RANK_DELAY_SECONDS * view.candidate_ids.index(view.node_id)
@@ -115,10 +126,46 @@ def should_hold(progress: Progress, largest_station_seconds: float, now: float) 
     wait for that, and admission limits how often it can be long.
     """
     return largest_station_seconds <= _MAX_HELD_STATION_SECONDS and (
-        now - progress.round_started_at < _SHORT_ROUND_SECONDS
-        or now - progress.started_at > _MAX_UNHELD_SECONDS
+        now - progress.round_started_at < _SHORT_ROUND_SECONDS or _needs_hold(progress, now)
+    )
+
+
+def _needs_hold(progress: Progress, now: float) -> bool:
+    return (
+        now - progress.started_at > _MAX_UNHELD_SECONDS
         or progress.round_count >= _MAX_UNHELD_ROUND_COUNT
     )
+
+
+def should_release_hold(progress: Progress, now: float) -> bool:
+    """Return whether the running round was held only because it was expected to be short."""
+    is_long = now - progress.round_started_at > _MAX_OPTIONAL_HOLD_SECONDS
+    return is_long and not _needs_hold(progress, progress.round_started_at)
+
+
+def should_interrupt_resize(
+    progress: Progress, is_held: bool, has_entries: bool, now: float
+) -> bool:
+    """Return whether to cancel a round with a new capacity, and publish with the old one first."""
+    if is_held and now - progress.round_started_at > _MAX_OPTIONAL_HOLD_SECONDS:
+        return True
+    return has_entries and now - progress.started_at > _MAX_RESIZE_SECONDS
+
+
+def select_capacity(current: int, target: int, vector_count: int, step: int | None) -> int:
+    """Return the capacity nearest to `target` that adds or evicts at most `step` rows."""
+    row_count = min(current, vector_count)
+    change = min(target, vector_count) - row_count
+    if step is None or abs(change) <= step:
+        return target
+    return row_count + (step if change > 0 else -step) if step else current
+
+
+def compute_resize_step(row_count: int, seconds: float | None) -> int:
+    """Return the step after one of `row_count` rows. `seconds` is None if that was cancelled."""
+    if seconds is None:
+        return max(row_count // _RESIZE_STEP_DIVISOR, 1)
+    return 2 * row_count if seconds < _MAX_RESIZE_SECONDS / 2 else row_count
 
 
 def should_restart(
@@ -162,6 +209,8 @@ def create_commit_transaction(
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
     if head.deferred_retraction_count:
         tail_keys = keys.list_prefixes_except_retractions(part_type)
+    elif head.resize_step:
+        tail_keys.remove(pending_key)
     return Transaction(
         {lease_key: token, keys.ROLLBACKS + part_type: 0, **revisions},
         {head_key: msgspec.json.encode(head)},

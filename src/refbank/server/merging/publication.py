@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import logging
@@ -17,6 +18,7 @@ from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.contributions import ContributionTable
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.tasks import plan_merge_tasks
+from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress, Receipt
 from refbank.protocol.manifests import Manifest
@@ -70,7 +72,10 @@ class Publication:
         self._version = 0  # the number that it publishes
         self._merged = Tail()  # with the retractions that `_budget` has deferred
         self._budget = RetractionBudget(INITIAL_BUDGET)
-        self._is_resize_postponed = False
+        self._is_resize_postponed = self._is_held = False
+        self._resize_step: int | None = None  # rows that this version may still add or evict
+        self._next_resize_step: int | None = None
+        self._target_capacity = self._part_type.capacity
         self._priorities: dict[str, int] = {}
         self._unbounded_until = 0.0  # Until then, a round ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
@@ -118,6 +123,7 @@ class Publication:
         first_version = max(decode_first_version(snapshot.records), self._part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
+        self._resize_step = self._next_resize_step = self._head.resize_step if self._head else None
         if not (self._head and self._head.deferred_retraction_count):
             seconds = os.environ.get(UNBOUNDED_MERGE_SECONDS_VARIABLE, UNBOUNDED_MERGE_SECONDS)
             self._unbounded_until = started_at + float(seconds)
@@ -128,12 +134,11 @@ class Publication:
         while True:
             # The commit is conditional on `snapshot`, whereas the catalog may lack a new capacity.
             self._part_type = decode_part_type(snapshot.records, self._name) or self._part_type
-            self._is_resize_postponed = False
+            self._is_resize_postponed, self._target_capacity = False, self._part_type.capacity
             self._priorities = decode_priorities(snapshot.records, self._name)
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
             draft = await self._run_round(Tail.decode(snapshot.records, self._name), progress)
             if draft is None:
-                self._log_step("cancelled a merge of retracted contributions")
                 progress = replace(progress, restart_count=progress.restart_count + 1)
             else:
                 self._log_step("built a draft")
@@ -149,6 +154,7 @@ class Publication:
                 station_seconds = self._estimate_largest_station(unmerged)
                 hold = decisions.should_hold(progress, station_seconds, time.monotonic())
             snapshot = await self._read_tail(hold=hold)
+            self._is_held |= hold
             trigger_failpoint("publish-before-retry")
             if decode_head(snapshot.records, self._name) != self._head:
                 raise LeaseLostError(f"the head of part_type={self._name!r} changed in the merge")
@@ -173,9 +179,28 @@ class Publication:
             station_seconds[receipt.station_id] += seconds
         return max(station_seconds.values(), default=0.0)
 
+    def _limit_resize(self, new: Tail) -> int:
+        """Choose this round's capacity, and return how many rows that adds or evicts."""
+        if (base := self._draft) is None:
+            return 0
+        count = base.vector_count + new.row_count
+        capacity = decisions.select_capacity(
+            base.capacity, self._target_capacity, count, self._resize_step
+        )
+        self._part_type = msgspec.structs.replace(self._part_type, capacity=capacity)
+        return abs(min(capacity, count) - min(base.capacity, count))
+
+    async def _release_hold(self) -> None:
+        with contextlib.suppress(UnavailableError):  # The next poll repeats it.
+            await self._archive.coordinator.transact(
+                conditions=self._lease.condition, deletes=[keys.HOLDS + self._name]
+            )
+            self._is_held = False
+
     async def _run_round(self, tail: Tail, progress: decisions.Progress) -> Manifest | None:
-        """Return a draft that lists `tail`, or None if retractions have outdated the merge."""
+        """Return a draft that lists `tail`, or None if the merge is outdated or too slow."""
         new, retracted_ids = tail.subtract(self._merged), set[str]()
+        resized_count = self._limit_resize(new)
         merge = asyncio.create_task(self._merge_tail(tail))
         try:
             while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
@@ -188,7 +213,22 @@ class Publication:
                     saved = sum(s for r, s in estimates if r.contribution_id in retracted_ids)
                     kept = sum(s for r, s in estimates if r.contribution_id not in retracted_ids)
                     if decisions.should_restart(progress, saved, kept, time.monotonic()):
+                        self._log_step("cancelled a merge of retracted contributions")
                         return None
+                now, has_entries = time.monotonic(), (work.tail if work else tail) != Tail()
+                if self._is_held and decisions.should_release_hold(progress, now):
+                    await self._release_hold()
+                is_resizing = resized_count and not self._is_resize_postponed
+                if is_resizing and decisions.should_interrupt_resize(
+                    progress, self._is_held, has_entries, now
+                ):
+                    self._log_step("interrupted a resize")
+                    self._resize_step = 0
+                    self._next_resize_step = decisions.compute_resize_step(resized_count, None)
+                    return None
+            if resized_count and self._resize_step:
+                seconds, self._resize_step = time.monotonic() - progress.round_started_at, 0
+                self._next_resize_step = decisions.compute_resize_step(resized_count, seconds)
             return merge.result()
         finally:
             merge.cancel()  # kills its workers, also those on other nodes
@@ -360,6 +400,7 @@ class Publication:
     ) -> bool:
         estimates = self._backlog.estimate_seconds(self._part_type, self._merged)
         slowdown = self._head.merge_slowdown if self._head else 1.0
+        is_resizing = draft.capacity != self._target_capacity and not self._is_resize_postponed
         head = Head(
             version=draft.version,
             digest=draft.digest,
@@ -371,6 +412,7 @@ class Publication:
             retracted_version=self._find_retracted_version(),
             retraction_budget=self._budget.compute_next_limit(elapsed_seconds),
             deferred_retraction_count=self._budget.deferred_count,
+            resize_step=self._next_resize_step if is_resizing else None,
             is_resize_postponed=self._is_resize_postponed,
         )
         transaction = decisions.create_commit_transaction(

@@ -37,6 +37,7 @@ class MergeScheduler:
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
         self._publications: dict[str, Publication] = {}  # the running ones, by part type
+        self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
 
     def get_progress(self, name: str) -> MergeProgress | None:
         """Return None unless this node is merging the part type."""
@@ -68,6 +69,7 @@ class MergeScheduler:
             batch_end_at=compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at),
             lease=work.lease,
             lease_changed_at=work.lease_changed_at,
+            is_lease_known=bool(work.lease and work.lease.value == self._lease_tokens.get(name)),
         )
         return should_take_lease(view, time.monotonic())
 
@@ -83,6 +85,7 @@ class MergeScheduler:
     async def _run_merge(self, name: str, work: PendingWork) -> None:
         archive = await self._archives.open_archive(name)
         lease = Lease(archive.coordinator, name)
+        self._lease_tokens[name] = lease.token
         if not await lease.acquire(work.lease):
             return
         trigger_failpoint("publish-after-lease")

@@ -1,0 +1,63 @@
+"""A slow round of a merge delays neither publications nor acknowledgements without a bound."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from refbank.protocol.manifests import encode_manifest
+from refbank.server.cluster import keys
+from refbank.server.cluster.part_types import update_part_type
+from refbank.server.merging import decisions
+from refbank.server.merging.publication import Publication
+
+pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture
+def slow_resizes(monkeypatch):
+    """A merge that changes the capacity by over 8 rows never ends."""
+    build_draft = Publication._build_draft
+
+    async def build_resized_draft(self, new, **options):
+        capacity, store = self._part_type.capacity, self._archive.store
+        if self._draft and abs(capacity - self._draft.capacity) > 8:
+            await asyncio.Event().wait()
+        draft = msgspec.structs.replace(await build_draft(self, new, **options), capacity=capacity)
+        return store.read_manifest(store.blobs.write([encode_manifest(draft)]))
+
+    monkeypatch.setattr(Publication, "_build_draft", build_resized_draft)
+    monkeypatch.setattr(decisions, "_MAX_RESIZE_SECONDS", 0.0, raising=False)
+
+
+@pytest.mark.parametrize("expected", [[2, 2, 6, 10, 14, 18], [18, 18, 14, 10, 6, 2]])
+async def test_an_upload_is_published_before_a_slow_resize_ends(nodes, slow_resizes, expected):
+    node = nodes[0]
+    await update_part_type(node.coordinator, node.archive.part_type, capacity=expected[0])
+    for seed in range(1, 5):
+        await node.submit_rows(seed)
+    manifests = [await node.publish_version()]
+    await update_part_type(node.coordinator, node.archive.part_type, capacity=expected[-1])
+    await node.submit_rows(5)
+    while await node.read_record(keys.PENDING + "p"):
+        manifests.append(await node.publish_version())
+    assert [manifest.capacity for manifest in manifests] == expected
+    assert manifests[1].vector_count == 25
+
+
+async def test_a_retraction_is_acknowledged_in_a_round_that_was_expected_to_be_short(
+    nodes, monkeypatch
+):
+    monkeypatch.setattr(decisions, "_SHORT_ROUND_SECONDS", 900.0)
+    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_HOLD_SECONDS", 0.0, raising=False)
+    node, other, _ = nodes
+    receipt = await node.submit_rows(1)
+    calls = [lambda: other.submit_rows(2), lambda: other.retract_contribution(receipt)]
+
+    async def run_next_call():
+        if calls:
+            await calls.pop(0)()
+
+    node.after_merge = run_next_call
+    chunk = node.archive.store.read_ledger_chunk(await node.publish_version())
+    assert [item.contribution_id for item in chunk.retractions] == [receipt.contribution_id]

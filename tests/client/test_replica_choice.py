@@ -2,11 +2,14 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential
+from refbank.protocol.scores import ScoreQuery
+from refbank.protocol.transport import NodeUnreachableError
 
 
 def create_options(name):
@@ -150,3 +153,14 @@ def test_replica_gets_parts_only_after_a_background_handshake(simulate_cluster):
     while cluster.part_urls[-1] == first_url:
         cluster.score_parts(1)
     assert cluster.probe_urls == cluster.part_urls[-1:]
+
+
+def test_silent_replicas_fail_a_request_that_a_gateway_can_take(simulate_cluster):
+    cluster = simulate_cluster(["a", "b"]).warm_up()
+    cluster.fan_out.replicas.has_gateway = lambda: True
+    for node in cluster.nodes.values():
+        node.state = "paused"
+    for timeout_seconds in 3.0, 0.01:  # of virtual time
+        scoring = cluster.fan_out.score_patches(np.zeros((1, 4), np.float32), ScoreQuery())
+        with pytest.raises(NodeUnreachableError):
+            cluster.run(asyncio.wait_for(scoring, timeout_seconds))

@@ -77,3 +77,32 @@ async def test_waiting_for_a_publication_raises_the_floor():
     calls.get_manifest = AsyncMock(return_value=SimpleNamespace(digest="seven"))
     await calls.wait_until_published(SimpleNamespace(part_type="p", contribution_id="c"))
     assert await calls.get_floor("p") == (7, "seven")
+
+
+def create_overtaken_answer(scorer, version):
+    def answer_late():
+        scorer.raise_floor(version + 1, str(version + 1))
+        return version, str(version)
+
+    return answer_late
+
+
+async def test_long_call_that_newer_versions_keep_overtaking_fails_promptly(scorer):
+    queries = set_answers(scorer, *(create_overtaken_answer(scorer, v) for v in (1, 2, 3)))
+    with pytest.raises(UnavailableError, match=r"newer versions.*pass version="):
+        await score_batches(scorer, 50)
+    assert [query.min_version for query in queries] == [None, 2, 3]
+
+
+async def test_long_call_with_a_version_is_not_overtaken(scorer):
+    set_answers(scorer, *[create_overtaken_answer(scorer, 1)] * 5)
+    assert await score_batches(scorer, 5, version=1) == 1
+
+
+async def test_timeout_of_a_repeated_call_names_the_newer_versions(scorer):
+    def refuse_query():
+        raise UnavailableError("no node answered")
+
+    set_answers(scorer, create_overtaken_answer(scorer, 1), *[refuse_query] * 100)
+    with pytest.raises(UnavailableError, match="newer versions"):
+        await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 0.05, None)

@@ -237,3 +237,13 @@ def test_lone_station_credential_counts_in_full():
     load = statistics.summarize_loads()["door"]
     assert (load.core_count, load.latency_p99_seconds) == pytest.approx((4.0, 0.3))
     assert load.parts_per_second == 1
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_slow_searches_yield_to_background_jobs_of_another_credential(worker_count):
+    node, bulk = SimulatedNode(worker_count), ("healthy", "background", "door")
+    node.run(1.0, (0.1, HEALTHY))
+    node.run(5.0, (0.5, FAULTY, 60.0))
+    node.submit_job(bulk)
+    node.run(5.0, (0.5, FAULTY, 60.0))
+    assert len(node.latencies[bulk]) == 1

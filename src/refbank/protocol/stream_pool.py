@@ -23,7 +23,7 @@ from refbank.protocol.upload_pacing import UploadPacer
 
 IDLE_SECONDS = 60.0
 _MAX_HANDSHAKE_COUNT = 2  # at a time
-_OPEN_TIMEOUT_SECONDS = 10.0
+OPEN_TIMEOUT_SECONDS = 15.0  # A node then closes a connection that has not authenticated.
 _ABANDONED_REPLY_SECONDS = 2.0
 
 
@@ -113,7 +113,7 @@ class StreamPool:
                     opening.result()
 
     async def _add_stream(self) -> None:
-        async with asyncio.timeout(_OPEN_TIMEOUT_SECONDS):
+        async with asyncio.timeout(OPEN_TIMEOUT_SECONDS):
             self._release_stream(await self._open_stream())
 
     def _finish_opening(self, opening: asyncio.Task[None]) -> None:

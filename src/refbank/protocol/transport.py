@@ -29,7 +29,12 @@ from refbank.protocol.identity import (
     verify_identity,
 )
 from refbank.protocol.messages import NO_QUORUM_HEADER, ErrorResponse
-from refbank.protocol.stream_pool import IDLE_SECONDS, PooledStream, StreamPool
+from refbank.protocol.stream_pool import (
+    IDLE_SECONDS,
+    OPEN_TIMEOUT_SECONDS,
+    PooledStream,
+    StreamPool,
+)
 from refbank.protocol.upload_pacing import UploadPacer
 from refbank.system.sockets import set_optional_option
 
@@ -120,6 +125,24 @@ def _track_progress(chunks: Chunks, on_progress: Callable[[int], None]) -> Itera
         for start in range(0, len(view), _PROGRESS_BYTES):
             yield (piece := view[start : start + _PROGRESS_BYTES])
             on_progress(sent_bytes := sent_bytes + len(piece))
+
+
+def _abort_if_unconnected(connecting: socket.socket) -> None:
+    try:
+        connecting.getpeername()
+    except OSError:
+        with contextlib.suppress(OSError):  # It is already closed.
+            connecting.shutdown(socket.SHUT_RDWR)
+
+
+def _create_connecting_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Limit the TCP handshake alone; aiohttp's timeouts include the TLS handshake.
+
+    A busy node answers that one late, and repeating it would add to the node's load.
+    """
+    result = create_keepalive_socket(address)
+    asyncio.get_running_loop().call_later(CONNECT_TIMEOUT_SECONDS, _abort_if_unconnected, result)
+    return result
 
 
 class _ChunkPayload(aiohttp.Payload):
@@ -309,7 +332,7 @@ class Transport:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(
-                    socket_factory=create_keepalive_socket,
+                    socket_factory=_create_connecting_socket,
                     limit=0,
                     ssl=self._ssl,
                     keepalive_timeout=IDLE_SECONDS,
@@ -341,7 +364,7 @@ class Transport:
         pacer = self._select_pacer(is_paced)
         body = _ChunkPayload(chunks, pacer, on_progress) if chunks is not None else None
         timeout = aiohttp.ClientTimeout(
-            total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
+            total=None, connect=OPEN_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
         with _translate_connection_errors(url):
             async with (
@@ -379,18 +402,21 @@ class Transport:
             headers=self.create_headers(
                 url, {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
             ),
-            timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(total=None),  # The pool has one.
             allow_redirects=False,
             trace_request_ctx={"url": url},
         )
         try:
-            await self._check_response(url, response)
-            if response.connection is None or response.connection.transport is None:
+            # The node answers 400 if a proxy has removed the header Upgrade.
+            with contextlib.suppress(errors.InvalidInputError):
+                await self._check_response(url, response)
+            connection = response.connection
+            if response.status != 101 or connection is None or connection.transport is None:
                 raise NodeUnreachableError(f"{url} did not upgrade the connection")
         except BaseException:
             response.close()
             raise
-        return PooledStream(FrameStream(response.connection.transport), response)
+        return PooledStream(FrameStream(connection.transport), response)
 
     async def exchange_frames(
         self, url: str, path: str, header: bytes, body: Chunks, is_paced: bool = False

@@ -61,6 +61,8 @@ class LatencyEstimate:
 class Replicas:
     def __init__(self, health: NodeHealth, routes: RouteSource, site: str | None) -> None:
         self._health, self._routes, self._site = health, routes, site
+        # While it returns True, a request fails as soon as all of its replicas are down.
+        self.has_gateway: Callable[[], bool] = lambda: False
         self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
         # A node refuses each caller and priority separately. An entry ends with its overload.
         self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
@@ -121,7 +123,8 @@ class Replicas:
 
         # Other sites are a last resort: they are neither hedged to nor used for overflow.
         candidates = local_replicas if any(map(is_usable, local_replicas)) else replicas
-        return health.sort_urls([replica.url for replica in candidates], "frames")
+        urls = health.sort_urls([replica.url for replica in candidates], "frames")
+        return [] if all(map(health.is_down, urls)) and self.has_gateway() else urls
 
     async def _compare_backlogs(
         self, urls: Sequence[str], header: bytes, timeout_seconds: float

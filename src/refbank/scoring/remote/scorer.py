@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 
@@ -34,6 +35,8 @@ from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 ROUTE_LIFETIME_SECONDS = 10.0
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _ID_CHECK_TIMEOUT_SECONDS = 1.0
+_GATEWAY_RETRY_SECONDS = 2.0  # After a gateway's failure, replicas that seem down get this long.
+_MAX_BULK_ATTEMPT_COUNT = 3  # of a call that the floor overtakes; a live part has no limit
 _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
@@ -46,6 +49,8 @@ class RemoteScorer:
     def __init__(self, connection: Connection, part_type: str, site: str | None) -> None:
         self._connection, self._part_type = connection, part_type
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
+        self._fan_out.replicas.has_gateway = self._has_gateway
+        self._gateway_failed_at = -float("inf")
         self._route: Route | None = None
         self._route_cluster_id: str | None = None
         self._route_url: str | None = None  # asked first; None for a connected endpoint
@@ -63,6 +68,11 @@ class RemoteScorer:
     def _list_node_urls(self) -> list[str]:
         replicas = self._route.replicas if self._route else ()
         return list(dict.fromkeys([*self._connection.endpoints, *(r.url for r in replicas)]))
+
+    def _has_gateway(self) -> bool:
+        has_failed = time.monotonic() - self._gateway_failed_at < _GATEWAY_RETRY_SECONDS
+        connection = self._connection
+        return not has_failed and not all(map(connection.health.is_down, connection.endpoints))
 
     def raise_floor(self, version: int, digest: str) -> None:
         if self.floor is None or version > self.floor[0]:
@@ -190,14 +200,18 @@ class RemoteScorer:
             if excluded_ids is not None:
                 parameters["excluded_count"] = excluded_ids.size
                 chunks.append(excluded_ids.tobytes())
-            headers, body = await self._connection.request_once(
-                "POST",
-                format_path(self._part_type, "scores"),
-                is_live_part=options.priority == "live",
-                headers=options.encode_headers(),
-                query=parameters,
-                chunks=chunks,
-            )
+            try:
+                headers, body = await self._connection.request_once(
+                    "POST",
+                    format_path(self._part_type, "scores"),
+                    is_live_part=options.priority == "live",
+                    headers=options.encode_headers(),
+                    query=parameters,
+                    chunks=chunks,
+                )
+            except (UnavailableError, asyncio.CancelledError):
+                self._gateway_failed_at = time.monotonic()
+                raise
             return ScoreResult.decode(headers, body)
 
     async def _score_batch(
@@ -240,6 +254,16 @@ class RemoteScorer:
         self._retry_tokens = min(self._retry_tokens + earned_tokens, _MAX_RETRY_TOKENS)
         return result
 
+    def _is_below_floor(self, version: int) -> bool:
+        return self.floor is not None and version < self.floor[0]
+
+    def _describe_restarts(self, attempt_count: int) -> str:
+        return (
+            f"{attempt_count} attempts of this call were discarded, because concurrent calls of "
+            f"this client returned newer versions of part_type={self._part_type!r}; pass "
+            "version=, or use a separate client for long calls"
+        )
+
     async def score_patches(
         self,
         patches: Vectors,
@@ -254,17 +278,25 @@ class RemoteScorer:
         if timeout_seconds is None:
             timeout_seconds = DEFAULT_TIMEOUT_SECONDS * len(starts)
         deadline = time.monotonic() + timeout_seconds
-        while True:
+        is_bulk = len(starts) > 1 or priority == "background"
+        for attempt_count in itertools.count(1):
             results: list[ScoreResult] = []
             batch_query = query
             for start in starts:
                 batch = patches[start : start + batch_size]
                 ids = None if excluded_ids is None else excluded_ids[start : start + batch_size]
                 remaining_seconds = round(max(deadline - time.monotonic(), 0.0), 3)
-                results.append(
-                    await self._score_batch(batch, batch_query, remaining_seconds, ids, priority)
-                )
+                scoring = self._score_batch(batch, batch_query, remaining_seconds, ids, priority)
+                try:
+                    results.append(await scoring)
+                except UnavailableError as error:
+                    if attempt_count == 1 or type(error) is not UnavailableError:
+                        raise
+                    message = self._describe_restarts(attempt_count - 1)
+                    raise UnavailableError(f"{message}. Its last attempt: {error}") from error
                 version, digest = results[0].version, results[0].digest
+                if query.version is None and self._is_below_floor(version):
+                    break
                 batch_query = msgspec.structs.replace(query, version=version, digest=digest)
             digests = {result.digest for result in results}
             if self.floor is not None and self.floor[0] == version:
@@ -272,8 +304,10 @@ class RemoteScorer:
             if len(digests) > 1:
                 raise UnavailableError(f"version={version} has conflicting digests {digests}")
             # A concurrent call may have raised the floor while this one was in flight.
-            if query.version is not None or self.floor is None or version >= self.floor[0]:
+            if query.version is not None or not self._is_below_floor(version):
                 break
+            if is_bulk and attempt_count == _MAX_BULK_ATTEMPT_COUNT:
+                raise UnavailableError(self._describe_restarts(attempt_count))
         self.raise_floor(version, digest)
         distances = np.concatenate([result.distances for result in results])
         vector_ids = np.concatenate([result.vector_ids for result in results])

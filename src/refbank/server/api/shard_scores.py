@@ -136,7 +136,7 @@ class _Session(FrameConnection):
         request, extension = _decode_header(frame)
         options = create_options(extension, self._credential, request.patch_count if request else 0)
         assert options.caller is not None
-        self.workers.record_inflow(*self.dispatcher.measure_backlog())
+        self._node.scoring.record_inflow()
         if request is None:
             if extension.part_type:
                 check_part_type_access(self._credential, extension.part_type)

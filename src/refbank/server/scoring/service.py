@@ -108,10 +108,15 @@ class ScoringService:
         self.workers.stop()
         self.dispatcher.stop()
 
+    def record_inflow(self) -> None:
+        """Call it on the dispatcher's thread."""
+        self.workers.record_inflow(*self.dispatcher.measure_backlog())
+
     async def supervise_threads(self) -> None:
         """Call it periodically."""
         self.workers.cancel_abandoned_searches()  # Workers that wait for a disk notice no deadline.
         self.dispatcher.call_soon(self.dispatcher.supervise_channels)
+        self.dispatcher.call_soon(self.record_inflow)  # No further frame may arrive to do so.
         count = self.workers.thread_count
         self.workers.leaves_core_free = (
             count > 2 and self.dispatcher.core_share * count > _MAX_WAITING_CORE_COUNT

@@ -196,10 +196,15 @@ class ScoringWorkers:
         while not self._run_slice(batch, search, run_slice, _OWN_SLICE_SECONDS):
             self._run_urgent_jobs(batch)
 
+    def _end_slice(self, batch: Batch[Job], search: _Search) -> None:
+        """Treat the search's work outside a kernel call like one of its slices."""
+        self._run_slice(batch, search, lambda _: False, 0.0)
+        self._run_urgent_jobs(batch)
+
     def _run_urgent_jobs(self, batch: Batch[Job]) -> None:
         while batch.jobs[0].is_delayed and self._state.depth < _MAX_DEPTH and not self._is_stopped:
             with self._lock:
-                if (urgent := self._queue.claim_urgent_work(batch)) is None:
+                if (urgent := self._queue.claim_urgent_work(batch, self._state.depth)) is None:
                     return
                 self._wake_worker()
             self._run_batch(urgent)
@@ -221,7 +226,11 @@ class ScoringWorkers:
         outcomes: Sequence[Scores | RefbankError]
         self._state.depth += 1
         try:
-            with redirect_threads(map, functools.partial(self._run_job, batch, search)):
+            with redirect_threads(
+                map,
+                functools.partial(self._run_job, batch, search),
+                functools.partial(self._end_slice, batch, search),
+            ):
                 outcomes = search_jobs(search.jobs, search.cancellation)
         except SearchCancelledError:
             outcomes = [CallAbandonedError()] * len(search.jobs)

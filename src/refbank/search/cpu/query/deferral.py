@@ -41,7 +41,7 @@ from refbank.search.cpu.runtime.structs import (
     create_struct,
     view_struct,
 )
-from refbank.search.cpu.runtime.threads import map_in_threads
+from refbank.search.cpu.runtime.threads import map_in_threads, yield_thread
 from refbank.vectors import Vectors
 
 # Relative to an estimate's worst-case error. A smaller one prunes more, but repeats more queries.
@@ -132,6 +132,8 @@ class DeferredSearch:
         """Update query `owners[i]` with its canonical distance to the row at `positions[i]`."""
 
         def verify_block(block: RowBlock) -> None:
+            if len(positions) > MIN_THREAD_READS:
+                yield_thread()
             create_struct(
                 VERIFY_TASK,
                 dimension=patches.shape[1],

@@ -62,18 +62,29 @@ def run_on_threads(function: Callable[[int], object], call_count: int, thread_co
 
 @contextmanager
 def redirect_threads(
-    map_items: Callable[..., Iterable[Any]], run_job: JobRunner | None = None
+    map_items: Callable[..., Iterable[Any]],
+    run_job: JobRunner | None = None,
+    end_slice: Callable[[], None] | None = None,
 ) -> Iterator[None]:
     """Run the calling thread's parallel work through `map_items` instead of its own pool.
 
     With `run_job`, its searches run in time slices, on whichever threads that function chooses.
+    `yield_thread` calls `end_slice`.
     """
     previous = getattr(_pools, "map_items", None), get_job_runner()
-    _pools.map_items, _pools.run_job = map_items, run_job
+    previous_end_slice = getattr(_pools, "end_slice", None)
+    _pools.map_items, _pools.run_job, _pools.end_slice = map_items, run_job, end_slice
     try:
         yield
     finally:
         _pools.map_items, _pools.run_job = previous
+        _pools.end_slice = previous_end_slice
+
+
+def yield_thread() -> None:
+    """Let a scheduler run more urgent searches on the calling thread, which must hold no lock."""
+    if (end_slice := getattr(_pools, "end_slice", None)) is not None:
+        end_slice()
 
 
 def get_job_runner() -> JobRunner | None:

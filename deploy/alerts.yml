@@ -167,7 +167,7 @@ groups:
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
           kind!~"known_defect_passes|contribution_covers_defect",
           kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
-          kind!~"station_threshold_outlying|publication_late"})
+          kind!~"station_threshold_outlying|station_not_inspecting|publication_late"})
         for: 5m
         labels: {severity: warning}
         annotations:

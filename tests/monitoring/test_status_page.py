@@ -8,9 +8,12 @@ import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from refbank import Client
 from refbank.errors import HeldForReviewError
 from refbank.protocol.stations import StationReport
+from refbank.server.cluster.peers import rank_members
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 EXTRACTOR_ID = '<img src="x"><b>ResNet & "Größe"</b>'
 LONG_PART_TYPE, LONG_STATION_ID = "W" * 64, "M" * 64
@@ -174,6 +177,53 @@ def test_long_names_and_a_held_upload_fit_on_a_phone(page, cluster):
     finally:
         send_report(cluster, LONG_PART_TYPE, LONG_STATION_ID, is_closed=True)
         client.reject_contribution(LONG_PART_TYPE, caught.value.contribution_id, reason="test")
+
+
+def test_a_station_that_does_not_inspect_is_a_problem(page, cluster):
+    send_report(cluster, "door", "p01-s01", recent_part_count=50, uninspected_share=0.04)
+    send_report(cluster, "door", "p02-s01", recent_part_count=50, uninspected_share=1.0)
+    try:
+        open_page(page, cluster)
+        expect(find_problems(page, "station_not_inspecting")).to_have_text(["door/p02-s01"])
+    finally:
+        for station_id in "p01-s01", "p02-s01":
+            send_report(cluster, "door", station_id, uninspected_share=1.0, is_closed=True)
+    expect(find_problems(page, "station_not_inspecting")).to_have_count(0)
+
+
+def test_the_card_of_a_retired_part_type_says_so(page, cluster):
+    client = cluster.create_client()
+    client.create_part_type("old", dimension=4)
+    client.retire_part_type("old")
+    open_page(page, cluster)
+    expect(page.locator('article[data-key="old"]')).to_contain_text("Retired")
+    expect(page.locator('article[data-key="door"]')).not_to_contain_text("Retired")
+
+
+def test_a_cut_off_station_stays_a_problem_through_restarts_and_a_failover(page, tmp_path):
+    with LocalCluster(tmp_path, 3) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", dimension=4)
+        receipt = client.submit_contribution("door", np.eye(4), station_id="s1", sequence=1)
+        version = client.wait_until_published(receipt)
+        report = StationReport(session_id="a", scoring="local", loaded_version=version)
+        client.send_station_report("door", "cut-off", report)
+        client.retract_contribution("door", receipt.contribution_id, reason="a defect")
+        client.wait_until_retracted("door", receipt.contribution_id)
+        paths = [cluster.get_data_directory(index) / "replica-reports-1" for index in range(3)]
+        wait_until(lambda: all(path.exists() for path in paths))
+        members = [node.member for node in client.get_status().nodes]
+        collector_index = members.index(rank_members(members, "reports/door")[0])
+        for index in range(3):
+            cluster.kill_node(index)
+        for index in {0, 1, 2} - {collector_index}:
+            cluster.start_node(index)
+        with Client([cluster.endpoints[index]], cluster.admin_token) as survivor:
+            survivor.get_status(timeout_seconds=120)
+        open_page(page, cluster, index)
+        expect(find_problems(page, "station_lags_retraction")).to_have_text(["door/cut-off"])
+        send_report(cluster, "door", "cut-off", is_closed=True)
+        expect(find_problems(page, "station_lags_retraction")).to_have_count(0)
 
 
 def test_a_refused_token_gives_its_reason(page, cluster):

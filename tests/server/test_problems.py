@@ -7,12 +7,18 @@ import pytest
 
 from refbank.protocol.messages import (
     ClusterStatus,
+    Credential,
     Member,
     NodeStatus,
     PartTypeStatus,
     Problem,
 )
-from refbank.server.problems import list_late_publications, list_problems
+from refbank.server.api.authorization import filter_status
+from refbank.server.problems import (
+    create_missing_report_problem,
+    list_late_publications,
+    list_problems,
+)
 
 
 def create_status(*, down=(), catching_up=(), full=(), has_quorum=True):
@@ -80,3 +86,29 @@ def test_a_backlog_that_stops_uploads_is_a_problem(pending_at, count):
     status = msgspec.structs.replace(create_status(), part_types=(item,))
     problems = list_late_publications(status, now=1000.0)
     assert [(p.kind, p.subject) for p in problems] == [("publication_late", "door")] * count
+
+
+def test_a_missing_report_claims_no_cause_and_is_omitted_for_a_node_that_is_down():
+    problem = create_missing_report_problem("b0")
+    assert "the cause is unknown" in problem.message
+    assert problem in list_problems(create_status(), [problem])
+    assert problem not in list_problems(create_status(down=["b0"]), [problem])
+
+
+def test_a_limited_reader_sees_the_problems_of_nodes_and_of_its_part_types():
+    visible = [
+        Problem("worker_out_of_memory", "a0/door", ""),
+        Problem("station_shift", "door/s1", ""),
+        Problem("etcd_failing", "a0", ""),
+        Problem("peer_link_broken", "a0->a1", ""),
+    ]
+    hidden = [
+        Problem("worker_out_of_memory", "door/lid", ""),
+        Problem("station_shift", "lid/door", ""),
+    ]
+    problems = (*hidden, *visible, Problem("blob_unreadable", "a0", "part-types/lid/blobs/0"))
+    status = msgspec.structs.replace(create_status(), problems=problems)
+    reader = Credential(credential_id="r", role="reader", subject="r", part_types=("door",))
+    *others, unreadable = filter_status(status, reader).problems
+    assert others == visible
+    assert unreadable.kind == "blob_unreadable" and "lid" not in unreadable.message

@@ -1,10 +1,13 @@
 """The collector's table of station reports."""
 
+import time
+
 import pytest
 
 from refbank import errors
-from refbank.protocol.stations import StationReport
+from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server import station_reports
+from refbank.server.replica_reports import ReplicaReports
 from refbank.server.station_reports import EXPIRY_SECONDS, ReportTable
 
 
@@ -83,3 +86,31 @@ def test_a_threshold_far_from_the_median_is_a_problem(thresholds, expected):
     problems = station_reports.find_threshold_problems("door", table.list_reports(now), now)
     for problem, (index, effect) in zip(problems, expected, strict=True):
         assert problem.subject == f"door/s{index}" and effect in problem.message
+
+
+@pytest.mark.parametrize("events", ["abAbcBcdCd", "aAbabababab", "aAbabBcbcCdcd"])
+def test_late_reports_of_closed_sessions_are_not_concurrent(events):
+    """A capital letter is the closing report of its session."""
+    table = ReportTable()
+    for event in events:
+        report = StationReport(session_id=event.lower(), is_closed=event.isupper())
+        assert not table.add_report("s1", report, 0.0).has_concurrent_session
+
+
+async def test_an_old_copy_does_not_replace_a_stored_closing_report(tmp_path):
+    opened, closed = (
+        ReceivedReport(
+            station_id="s1",
+            report=StationReport(session_id="a", scoring="local", is_closed=is_closed),
+            received_at=time.time() - age_seconds,
+            has_concurrent_session=False,
+        )
+        for is_closed, age_seconds in [(False, 7200), (True, 3600)]
+    )
+    reports = ReplicaReports(tmp_path)
+    reports.add_report("door", opened)
+    reports.add_report("door", closed)
+    await reports.save_reports()
+    reports = ReplicaReports(tmp_path)
+    reports.add_report("door", opened, is_copy=True)
+    assert reports.list_reports("door") == [closed]

@@ -71,15 +71,15 @@ def print_status(
             "Site": lambda n: n.member.site,
             "Group": lambda n: n.member.group,
             "Voting": lambda n: n.member.voting,
-            "Shards": lambda n: sum(map(len, n.loaded_shards.values())),
-            "MiB": lambda n: n.resident_bytes // 2**20,
+            "Shards": lambda n: sum(map(len, n.loaded_shards.values())) if n.live else None,
+            "MiB": lambda n: n.resident_bytes // 2**20 or None,
         },
         status.nodes,
     )
     print()
     print_records(
         {
-            "Part type": lambda p: p.part_type.name,
+            "Part type": lambda p: p.part_type.name + " (retired)" * p.part_type.is_retired,
             "Version": lambda p: p.version,
             "Published": lambda p: format_time(p.published_at),
             "Rows": lambda p: p.row_count,

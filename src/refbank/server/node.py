@@ -59,7 +59,7 @@ from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.workers import ScoringWorkers
-from refbank.server.station_reports import StationReports
+from refbank.server.station_reports import COPY_INTERVAL_SECONDS, StationReports
 from refbank.server.workers.pool import WorkerPool
 from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile, create_directory, write_checked_file
@@ -149,7 +149,9 @@ class Node:
         )
         self.head_feed = HeadFeed(self.coordinator)
         self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)
-        self.station_reports = StationReports(self.coordinator, self.archives)
+        self.station_reports = StationReports(
+            self.coordinator, self.archives, config.data_directory
+        )
         self.report_batches = ReportBatches(self.peers, self.station_reports)
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
         self.reporter.add_problem_source(self.identity.list_problems)
@@ -241,6 +243,7 @@ class Node:
         content = msgspec.json.encode(self.get_state())
         saving = asyncio.to_thread(write_checked_file, self._last_state_path, content)
         start_background_task(saving, "saving the last state")
+        start_background_task(self.station_reports.replica_reports.save_reports(), "saving reports")
 
     async def _compile_kernels(self) -> None:
         try:
@@ -275,8 +278,11 @@ class Node:
             run_periodically(self.archives.delete_directories, 5.0, changed),
         ]
         if self.rejoin is not None:
+            reports = self.station_reports.replica_reports
             loops += [
                 self.rejoin.run(),
+                run_periodically(reports.save_reports, COPY_INTERVAL_SECONDS, reports.changed),
+                run_periodically(self.station_reports.copy_replica_reports, COPY_INTERVAL_SECONDS),
                 run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),
                 run_periodically(self._announcer.announce_removals, 3.0),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),

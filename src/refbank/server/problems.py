@@ -88,8 +88,8 @@ def list_late_publications(status: ClusterStatus, now: float) -> Iterator[Proble
 
 def create_missing_report_problem(node_id: str) -> Problem:
     message = (
-        "it answers heartbeats but sent no report in time, so the problems, load and stations that "
-        "it knows are missing here; check its load and its log"
+        "it sent no report, so the problems, load and stations that it knows are missing here; "
+        "the cause is unknown, so check that it runs, and read its log"
     )
     return Problem("node_not_reporting", node_id, message)
 
@@ -107,5 +107,6 @@ def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[P
         *_list_review_problems(status),
         *reported,
     ):
-        problems.setdefault((problem.kind, problem.subject), problem)
+        if problem.kind != "node_not_reporting" or ("node_down", problem.subject) not in problems:
+            problems.setdefault((problem.kind, problem.subject), problem)
     return tuple(problems.values())

@@ -1,39 +1,45 @@
-"""The stations' periodic reports. They are soft state: never stored, and resent every minute.
+"""The stations' periodic reports. They are soft state, and resent every minute.
 
 One node of each part type's storage group, the collector, keeps them in memory, so that it sees
-every session of a station ID. A new collector has all reports after one interval.
+every session of a station ID. A new collector has all reports after one interval, and those of
+cut-off stations from `ReplicaReports`.
 """
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
+import functools
 import statistics
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
-from refbank.errors import OverloadedError
-from refbank.protocol.messages import Member, OpenStation, Problem
+from refbank.errors import OverloadedError, RefbankError
+from refbank.protocol.messages import Member, OpenStation, PartType, Problem
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport, StationReport
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
+from refbank.server.replica_reports import REPLICA_EXPIRY_SECONDS, ReplicaReports, has_replica
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
-# A station that is cut off cannot report, but goes on scoring on its replica.
-REPLICA_EXPIRY_SECONDS = 86400.0
+COPY_INTERVAL_SECONDS = 10.0  # of `ReplicaReports`: to the disk, and from the group's other nodes
+REPLICA_REPORTS_PARAMETER = "replica_reports_of"  # a part type ID
 MAX_STATION_COUNT = 50_000  # of one part type
 _MAX_SESSION_COUNT = 8  # of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
 # Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
 _MAX_THRESHOLD_RATIO = 1.15
+_MAX_UNINSPECTED_SHARE = 0.05  # as in deploy/alerts.yml
 
 
 def _get_expiry_seconds(report: StationReport) -> float:
-    has_replica = report.scoring == "local" and not report.is_closed
-    return REPLICA_EXPIRY_SECONDS if has_replica else EXPIRY_SECONDS
+    return REPLICA_EXPIRY_SECONDS if has_replica(report) else EXPIRY_SECONDS
 
 
 @dataclass
@@ -44,6 +50,21 @@ class _Station:
     def has_concurrent_sessions(self, now: float) -> bool:
         times = self.return_times
         return len(times) == _MIN_RETURN_COUNT and now - times[0] < EXPIRY_SECONDS
+
+    def add_report(self, report: StationReport, now: float) -> bool:
+        """Return False for a late report of a closed session, which shows no second PC."""
+        is_earlier = report.session_id in list(self.sessions)[:-1]
+        if (previous := self.sessions.get(report.session_id)) and is_earlier:
+            if previous[1].is_closed:
+                return False
+            if report.is_closed:
+                self.sessions[report.session_id] = (previous[0], report)
+                return False
+            self.return_times = [*self.return_times, now][-_MIN_RETURN_COUNT:]
+        self.sessions.pop(report.session_id, None)
+        self.sessions[report.session_id] = (now, report)
+        self.sessions = dict(list(self.sessions.items())[-_MAX_SESSION_COUNT:])
+        return True
 
     def list_current_reports(self, station_id: str, now: float) -> list[ReceivedReport]:
         """Return the newest report, and those of the other sessions if they are concurrent."""
@@ -64,7 +85,8 @@ class _Station:
 class ReportTable:
     """The reports of one part type. It does no I/O."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_report: Callable[[ReceivedReport], None] = lambda _: None) -> None:
+        self._on_report = on_report
         self._stations: dict[str, _Station] = {}  # by ascending time of the newest report
 
     def _delete_expired_stations(self, now: float) -> None:
@@ -79,12 +101,23 @@ class ReportTable:
         if station_id not in self._stations and len(self._stations) >= MAX_STATION_COUNT:
             raise OverloadedError(f"{MAX_STATION_COUNT} stations already report; that is the limit")
         station = self._stations[station_id] = self._stations.pop(station_id, _Station())
-        if report.session_id in list(station.sessions)[:-1]:
-            station.return_times = [*station.return_times, now][-_MIN_RETURN_COUNT:]
-        station.sessions.pop(report.session_id, None)
-        station.sessions[report.session_id] = (now, report)
-        station.sessions = dict(list(station.sessions.items())[-_MAX_SESSION_COUNT:])
-        return station.list_current_reports(station_id, now)[-1]
+        is_newest = station.add_report(report, now)
+        received = ReceivedReport(
+            station_id=station_id,
+            report=report,
+            received_at=now,
+            has_concurrent_session=station.has_concurrent_sessions(now),
+        )
+        if is_newest:
+            self._on_report(received)
+        return received
+
+    def restore_report(self, received: ReceivedReport) -> None:
+        """Add a report that an earlier collector has received, unless this one has a newer one."""
+        sessions = self._stations.setdefault(received.station_id, _Station()).sessions
+        if all(received_at < received.received_at for received_at, _ in sessions.values()):
+            sessions.pop(received.report.session_id, None)
+            sessions[received.report.session_id] = (received.received_at, received.report)
 
     def list_reports(self, now: float) -> list[ReceivedReport]:
         return [
@@ -96,8 +129,7 @@ class ReportTable:
 
 def lags_retraction(report: StationReport, retracted_version: int) -> bool:
     """`retracted_version` is the newest version that retracts a contribution, or 0."""
-    has_replica = report.scoring == "local" and not report.is_closed
-    return has_replica and 0 < (report.loaded_version or 0) < retracted_version
+    return has_replica(report) and 0 < (report.loaded_version or 0) < retracted_version
 
 
 def _find_defect_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
@@ -156,6 +188,15 @@ def find_station_problems(
             subject=subject,
             message=f"The replica of station {received.station_id} on {part_type} does not follow "
             f"the head; {received.report.replica_stall}",
+        )
+    share = received.report.uninspected_share or 0.0
+    if share > _MAX_UNINSPECTED_SHARE and not received.report.is_closed:
+        yield Problem(
+            kind="station_not_inspecting",
+            subject=subject,
+            message=f"Station {received.station_id} has not inspected {share:.1%} of its last "
+            f"{received.report.recent_part_count} parts of {part_type}. Read the reason of its "
+            "verdicts, for example with `refbank station explain`.",
         )
     if received.report.needs_recalibration:
         yield Problem(
@@ -231,14 +272,45 @@ def find_threshold_problems(
 class StationReports:
     """Routes each report to its part type's collector."""
 
-    def __init__(self, coordinator: Coordinator, archives: Archives) -> None:
-        self._archives = archives
+    def __init__(self, coordinator: Coordinator, archives: Archives, data_directory: Path) -> None:
+        self._archives, self.replica_reports = archives, ReplicaReports(data_directory)
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._tables: dict[str, ReportTable] = {}
         self._catalog.add_removal_listener(lambda name: self._tables.pop(name, None))
 
     def get_table(self, part_type: str) -> ReportTable:
-        return self._tables.setdefault(part_type, ReportTable())
+        if part_type not in self._tables:
+            part_type_id = self._catalog.part_types[part_type].part_type_id
+            keep_report = functools.partial(self.replica_reports.add_report, part_type_id)
+            table = self._tables[part_type] = ReportTable(keep_report)
+            for received in self.replica_reports.list_reports(part_type_id):
+                table.restore_report(received)
+        return self._tables[part_type]
+
+    def _list_stored_part_types(self) -> list[PartType]:
+        return [p for p in self._catalog.part_types.values() if p.group == self._peers.member.group]
+
+    async def _copy_from_member(self, member: Member) -> None:
+        for part_type in self._list_stored_part_types():
+            name, part_type_id = part_type.name, part_type.part_type_id
+            with contextlib.suppress(RefbankError):
+                body = await self._peers.call_peer(
+                    member,
+                    "GET",
+                    f"/internal/part-types/{name}/station-reports",
+                    query={REPLICA_REPORTS_PARAMETER: part_type_id},
+                    timeout_seconds=COPY_INTERVAL_SECONDS,
+                )
+                if self._catalog.part_types.get(name) == part_type:
+                    for received in msgspec.json.decode(body, type=list[ReceivedReport]):
+                        self.replica_reports.add_report(part_type_id, received, is_copy=True)
+                        self.get_table(name).restore_report(received)
+
+    async def copy_replica_reports(self) -> None:
+        """Merge those of the storage group's other nodes, since any may become the collector."""
+        own = self._peers.member
+        group = self._peers.list_admitted(self._catalog.list_group(own.group))
+        await asyncio.gather(*(self._copy_from_member(m) for m in group if m != own))
 
     def get_collector(self, part_type: str) -> Member:
         group = self._catalog.list_group(self._catalog.part_types[part_type].group)
@@ -264,6 +336,7 @@ class StationReports:
     def _list_collected_names(self) -> list[str]:
         """A former collector's reports are outdated, so only the current one lists them."""
         names = self._tables.keys() & self._catalog.part_types.keys()
+        names |= {part_type.name for part_type in self._list_stored_part_types()}
         return [name for name in names if self.get_collector(name) == self._peers.member]
 
     def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:
@@ -271,7 +344,7 @@ class StationReports:
         archives = {archive.name: archive for archive in self._archives.list_opened()}
         for name in self._list_collected_names():
             version = archives[name].store.history.retracted_version if name in archives else 0
-            for received in self._tables[name].list_reports(now):
+            for received in self.get_table(name).list_reports(now):
                 yield name, received, version
 
     def list_problems(self) -> Iterator[Problem]:
@@ -279,7 +352,7 @@ class StationReports:
         for name, received, retracted_version in self._list_collected(now):
             yield from find_station_problems(name, received, retracted_version, now)
         for name in self._list_collected_names():
-            yield from find_threshold_problems(name, self._tables[name].list_reports(now), now)
+            yield from find_threshold_problems(name, self.get_table(name).list_reports(now), now)
 
     def list_open_stations(self) -> dict[str, list[OpenStation]]:
         """Return the stations of the part types that this node collects."""

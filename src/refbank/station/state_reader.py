@@ -69,6 +69,7 @@ class StateReader:
         if not is_closed:
             bank = dataclasses.replace(self.bank, timeout_seconds=_REPORT_TIMEOUT_SECONDS)
             self.known_defects.check_newest_version(bank, self.calibrator)
+            self.calibrator.check_newest_version(bank)
         defects = [
             ReportedDefect(state.defect_id, tuple(state.contribution_ids), state.is_overridden)
             for state in self.known_defects.list_states()

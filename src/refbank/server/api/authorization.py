@@ -25,6 +25,15 @@ from refbank.server.problems import list_problems
 
 # These name no part type in their path, and apply a credential's part types themselves or hold no
 # data. Every other such path refuses a credential that is limited to part types.
+# Nodes report them, and they concern no single part type.
+_NODE_PROBLEM_KINDS = (
+    "etcd_failing",
+    "foreign_node",
+    "metadata_outdated",
+    "node_not_reporting",
+    "packing_lacks_space",
+    "peer_link_broken",
+)
 _FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 # A scoring token of any role may call these.
@@ -120,9 +129,14 @@ def filter_status(status: ClusterStatus, credential: Credential) -> ClusterStatu
     )
     part_types = tuple(item for item in status.part_types if is_visible(item.part_type.name))
     filtered = msgspec.structs.replace(status, nodes=nodes, part_types=part_types)
-    reported = [
-        problem
-        for problem in status.problems
-        if is_visible(problem.subject.partition("/")[0]) or problem.kind == "node_not_reporting"
-    ]
+    reported = []
+    for problem in status.problems:
+        name_index = -1 if problem.kind == "worker_out_of_memory" else 0
+        if problem.kind == "blob_unreadable":  # Its message has a path, which names a part type.
+            message = "a stored file is missing or damaged; check this node's disk and its log"
+            reported.append(msgspec.structs.replace(problem, message=message))
+        elif problem.kind in _NODE_PROBLEM_KINDS or is_visible(
+            problem.subject.split("/")[name_index]
+        ):
+            reported.append(problem)
     return msgspec.structs.replace(filtered, problems=list_problems(filtered, reported))

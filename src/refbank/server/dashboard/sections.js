@@ -113,6 +113,7 @@ function createPartTypeCard(item, history, problems, now) {
     "article",
     { "data-key": name },
     createElement("h3", {}, name),
+    item.part_type.is_retired ? createNote("Retired: it accepts no uploads and scores no parts.") : null,
     createNote(`${dimension} dimensions${extractorId ? `, extractor ${extractorId}` : ""}`),
     createElement("dl", {}, ...items),
     history?.manifests?.length ? createRadiusChart(history.manifests, now) : null,

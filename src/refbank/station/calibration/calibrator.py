@@ -7,6 +7,7 @@ import dataclasses
 import logging
 import math
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.errors import InvalidInputError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.call_options import Priority
 from refbank.station.calibration.held_out_parts import HeldOutParts, check_not_stopping
 from refbank.station.calibration.part_model import PartModel
@@ -39,6 +40,7 @@ from refbank.vectors import Vectors
 
 CALIBRATION_FILE_NAME = "calibration"
 _RETRY_DELAY_SECONDS = 2.0
+_VERSION_CHECK_SECONDS = 30.0  # Each recalibration causes a report, and each report a check.
 _OLD_VERSION_TIMEOUT_FACTOR = 10  # A node first rebuilds that version's index.
 _YOUNG_BANK_MESSAGE = (
     "the bank is too young: on version %d, many calibration parts have a kind of patch of which it "
@@ -139,6 +141,7 @@ class Calibrator:
         self._lock = threading.Lock()  # held while calibrating; never needed to read the result
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._has_calibrated = threading.Event()  # since the station was opened
+        self._version_checked_at = time.monotonic()
         self.parts: HeldOutParts | None = None
         self.threshold: Threshold | None = None
         if stored := read_stored_calibration(directory):
@@ -308,6 +311,14 @@ class Calibrator:
             threshold.calibration.version < version or threshold.calibration.has_young_bank is None
         ):
             self._requested.set()
+
+    def check_newest_version(self, bank: PartTypeClient) -> None:
+        """Follow the bank on an idle line. Calls within `_VERSION_CHECK_SECONDS` do nothing."""
+        is_due = time.monotonic() - self._version_checked_at >= _VERSION_CHECK_SECONDS
+        if is_due and (threshold := self.threshold) is not None:
+            self._version_checked_at = time.monotonic()
+            with contextlib.suppress(RefbankError, OSError):
+                self.request_version(bank.score_background_patches(threshold.sample[0, :1]).version)
 
     def wait_for_outlier_search(self, timeout_seconds: float) -> None:
         """Return once the stored calibration of an earlier release has its outliers set aside."""

@@ -199,15 +199,14 @@ def test_delayed_searches_are_not_in_the_utilization_that_clients_see(node):
 def test_delayed_search_yields_between_its_reads_of_rows(node, monkeypatch):
     monkeypatch.setattr("refbank.search.cpu.format.row_source.MAX_READ_BYTES", 2**14)
     monkeypatch.setattr(fair_queue, "_BACKGROUND_DELAY_SECONDS", 1e6)
-    rows = np.random.default_rng(2).standard_normal((20_000, 16), np.float32)
-    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
-    answered_counts = []
+    rows = np.sign(np.random.default_rng(2).standard_normal((20_000, 64), np.float32))
+    search_counts = []
 
     class Source:
         def read_rows(self, row_ids, cancellation):
             if threading.current_thread().name.startswith("scoring"):
-                answered_counts.append(node.outcomes.qsize())
-                if len(answered_counts) == 5:
+                search_counts.append(len(node.batch_sizes))
+                if len(search_counts) == 5:
                     node.indexes = resident_indexes
                     node.submit_job("healthy", PARTS[0])
             return rows[row_ids]
@@ -215,7 +214,7 @@ def test_delayed_search_yields_between_its_reads_of_rows(node, monkeypatch):
     resident_indexes = node.indexes
     node.indexes = [ExactIndex.build(rows).attach_source(Source()).change_residency("codes")]
     node.start(1)
-    slow = node.submit_job("faulty", np.zeros((1, 16), np.float32), "background")
+    slow = node.submit_job("faulty", np.zeros((1, 64), np.float32), "background")
     while node.outcomes.get()[0] is not slow:
         pass
-    assert answered_counts[-1] == 1
+    assert search_counts[4:6] == [1, 2]

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Member, PartType
 from refbank.replication.residency import RANKS
 from refbank.replication.subscriber import LoadedVersion
@@ -247,3 +248,28 @@ def test_only_the_bank_whose_head_does_not_fit_on_the_disk_moves(simulated_clust
         simulated_cluster.update_shards()
     assert sum(name in simulated_cluster.list_held_names(m) for m in MEMBERS[1:]) == 2
     assert set(other_names) <= host._assigned.keys() and name not in host._assigned
+
+
+def test_isolated_node_is_not_failing_for_banks_that_it_planned_alone(
+    simulated_cluster, monkeypatch
+):
+    stop_members(simulated_cluster, [])
+    member = min(MEMBERS, key=lambda m: len(simulated_cluster.list_held_names(m)))
+    host, catalog = simulated_cluster.hosts[member], simulated_cluster.catalog
+    storage_member = next(m for m in MEMBERS if m != member)
+    monkeypatch.setattr(catalog, "list_group", lambda _: [storage_member])
+    monkeypatch.setattr("refbank.server.scoring.host._MIN_FAILURE_SECONDS", -1)
+    for replica in host.replicas.values():
+        if replica.current is None:
+            replica.follow_head = AsyncMock(side_effect=UnavailableError("no source"))
+    simulated_cluster.ready = [member]
+    simulated_cluster.update_shards()
+    assert host.can_load
+    simulated_cluster.draining = [storage_member]  # It is live, and takes no bank.
+    simulated_cluster.update_shards()
+    assert not host.can_load
+
+
+def test_route_of_a_deleted_part_type_is_not_found(simulated_cluster):
+    with pytest.raises(NotFoundError, match="deleted"):
+        Placement(simulated_cluster.catalog, Mock()).create_route("absent")

@@ -26,8 +26,8 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
 from refbank.server.api.score_requests import convert_patches, create_options
-from refbank.server.cluster.peers import rank_members
 from refbank.server.node import Node
+from refbank.server.scoring.replica import rank_version_hosts
 from refbank.server.scoring.service import check_query
 
 
@@ -79,7 +79,7 @@ class ScoreApi:
                 group = self._node.peers.list_admitted(
                     self._node.catalog.list_group(part_type.group)
                 )
-                members = rank_members(group, f"{part_type.name}/{query.version}")
+                members = rank_version_hosts(group, part_type.name, query.version)
                 is_own = self._node.peers.member.group == part_type.group and (
                     members[:1] in ([], [self._node.peers.member])
                     or FORWARDED_HEADER in request.headers

@@ -227,6 +227,10 @@ class ShardHost:
             self.shard_limits = limits
             self._peers.own_state_changed.notify()
 
+    def _lags_head(self, name: str) -> bool:
+        current = self.replicas[name].current if name in self.replicas else None
+        return current is not None and current.manifest.version < self._catalog.heads[name].version
+
     async def _follow_head(self, name: str) -> None:
         started_at = self._loading_since[name] = time.monotonic()
         try:
@@ -240,7 +244,11 @@ class ShardHost:
         except Exception:
             if name not in self._catalog.heads:  # It has been deleted.
                 return
-            self._load_failures.record_failure(name, started_at, time.monotonic())
+            # An isolated node plans banks that it cannot fetch. If those failures counted, it would
+            # lose the banks that it holds once it returns.
+            group = self._catalog.list_group(self._catalog.part_types[name].group)
+            if any(map(self._peers.get_state, group)) or self._lags_head(name):
+                self._load_failures.record_failure(name, started_at, time.monotonic())
             await asyncio.sleep(1.0)
             raise
         finally:

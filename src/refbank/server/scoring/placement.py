@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
@@ -232,7 +232,9 @@ class Placement:
         return tuple(r for r in replicas if r.url not in lags or not is_omitted(r.url))
 
     def create_route(self, name: str) -> Route:
-        part_type, head = self._catalog.part_types[name], self._catalog.heads[name]
+        part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
+        if part_type is None or head is None:
+            raise NotFoundError(f"part_type={name!r} was deleted during the request")
         replicas = self._list_usable_replicas(name)
         return Route(
             part_type=part_type,

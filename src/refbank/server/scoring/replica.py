@@ -12,6 +12,7 @@ from refbank.banks.export import rebuild_index
 from refbank.banks.store import read_manifest
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.messages import Member
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import compute_usable_bytes
 from refbank.replication.shard_loading import OpenShard
@@ -20,7 +21,7 @@ from refbank.replication.threads import run_at_low_priority
 from refbank.search import Residency
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.cluster.catalog import Head
-from refbank.server.cluster.peers import Peers
+from refbank.server.cluster.peers import Peers, rank_members
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import delete_other_blobs
 from refbank.storage.blobs import MissingBlobError
@@ -28,6 +29,11 @@ from refbank.system.memory import read_available_memory_bytes, read_total_memory
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
 _LOAD_MEMORY_RATIO = 2  # Other banks may be loading too.
+
+
+def rank_version_hosts(group: Sequence[Member], part_type: str, version: int) -> list[Member]:
+    """Order the storage nodes for a version that no replica holds. The first one loads it."""
+    return rank_members(group, f"{part_type}/{version}")
 
 
 class BankReplica(Subscriber):
@@ -129,8 +135,20 @@ class BankReplica(Subscriber):
             self._pin_attempted_at = time.monotonic()
             for version in self.archive.part_type.settings.pinned_versions:
                 with contextlib.suppress(RefbankError):
-                    manifest = await self.find_manifest(version)
-                    (await self.load_version(manifest.digest, shards)).is_committed = True
+                    await self._load_pinned_version(await self.find_manifest(version), shards)
+
+    async def _load_pinned_version(self, manifest: Manifest, shards: Collection[int]) -> None:
+        """If its shards were collected, the storage node that gateways ask for it rebuilds it."""
+        if (loaded := self._versions.get(manifest.digest)) and loaded.rebuilt_index is not None:
+            return
+        try:
+            (await self.load_version(manifest.digest, shards)).is_committed = True
+        except MissingBlobError:
+            group = self._peers.list_admitted(self.archive.list_group())
+            if rank_version_hosts(group, self.archive.name, manifest.version)[:1] == [
+                self._peers.member
+            ]:
+                self.request_old_version(manifest)
 
     def release_shards(self, kept_shards: Collection[int]) -> None:
         """Stop serving the current version's other shards."""

@@ -11,9 +11,12 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 
+from blake3 import blake3
+
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
+from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
@@ -28,6 +31,7 @@ from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
 from refbank.server.scoring.statistics import ScoringStatistics
 from refbank.server.scoring.workers import ScoringWorkers
+from refbank.storage.blobs import MissingBlobError
 from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
@@ -136,7 +140,19 @@ class ScoringService:
         replica = await self._host.open_replica(name)
         archive, manifest = replica.archive, await replica.find_manifest(version)
         digest = manifest.digest if file_name == "manifest" else manifest.router
-        return bytes(await archive.fetcher.read_locally(lambda: archive.store.blobs.read(digest)))
+        if blake3(encoded := encode_manifest(manifest)).hexdigest() == digest:
+            return encoded  # A node that cannot write could not fetch the blob.
+        try:
+            return bytes(await archive.fetcher.read_locally(archive.store.blobs.read, digest))
+        except MissingBlobError as error:
+            head = self._coordinator.catalog.heads.get(name)
+            if file_name == "manifest" or head is None or version >= head.version:
+                raise
+            # Not NotFoundError: clients and gateways turn to `scores` only after this type.
+            raise UnavailableError(
+                f"no reachable node keeps the router of the superseded version={version}; to "
+                "score on it, post to `scores` with that version"
+            ) from error
 
     def create_job(
         self,

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import json
 import time
 from datetime import UTC, datetime
 
@@ -190,3 +191,18 @@ def test_retraction_includes_unpublished_contributions(cli, tmp_path, send_rows)
         options = ("--station-id", "s1", "--reason", "test", "--yes", "--no-wait")
         options += ("--config", cluster.client_config_path)
         assert list_ids(cli.read_json("contributions", "retract", *options)) == sorted(ids)
+
+
+def test_a_confirmed_selection_prints_one_json_value(admin_cli, part_types, send_rows, monkeypatch):
+    door = part_types[0]
+    for command, station_id, gain in [
+        (("contributions", "retract"), "p31-s1", 1),
+        (("review", "reject"), "p32-s1", 1000),
+    ]:
+        send_rows(door, station_id, gain)
+        monkeypatch.setattr("sys.stdin", Terminal("y\n"))
+        result = admin_cli.run_command(
+            *command, door, "--station-id", station_id, "--reason", "r", "--json"
+        )
+        assert len(json.loads(result.output)) == 1
+        assert station_id in result.error_output

@@ -1,5 +1,6 @@
 import io
 import pickle
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -43,3 +44,10 @@ def test_numpy_reads_what_is_encoded():
 def test_bad_body_names_the_cause(body, cause):
     with pytest.raises(InvalidInputError, match=cause):
         decode_array(body)
+
+
+def test_a_header_survives_a_collision_of_parsers(encode_npy, monkeypatch):
+    header = {"descr": "<f4", "fortran_order": False, "shape": (1, 1, 1, 6, 4)}
+    parse_literal = Mock(side_effect=[SystemError("recursion depth mismatch"), header])
+    monkeypatch.setattr("refbank.protocol.npy.ast", Mock(literal_eval=parse_literal))
+    np.testing.assert_array_equal(decode_array(encode_npy(ROWS[None, None, None]))[0, 0, 0], ROWS)

@@ -310,3 +310,10 @@ def test_weak_token_is_refused(tmp_path, content):
 def test_sync_comes_early_after_a_start_or_a_failure():
     delays = [select_sync_delay(3600, result, 0.5) for result in (None, False, True)]
     assert delays == pytest.approx([30, 300, 3600])
+
+
+def test_a_malformed_header_of_a_multipart_field_is_invalid_input(service):
+    body = b"--b\r\nno colon\r\n\r\ndata\r\n--b--\r\n"
+    headers = {"Content-Type": "multipart/form-data; boundary=b"}
+    with service.run_process():
+        service.call("/v1/calibrate", body, status=400, headers=headers)

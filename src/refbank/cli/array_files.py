@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import io
 import zipfile
 import zlib
@@ -133,7 +134,10 @@ def check_array_paths(output_paths: Sequence[Path | None], input_path: Path | No
         used_paths.append(path.resolve())
 
 
-def write_array(path: Path, array: NDArray[Any]) -> None:
-    """Write exactly to `path`, for its owner alone. `np.save` would append a suffix."""
-    with open_private_file(path) as file:
-        np.save(file, array, allow_pickle=False)
+def write_arrays(arrays: dict[Path, NDArray[Any]]) -> None:
+    """Write each array for its owner alone. No file is replaced before all are written."""
+    with contextlib.ExitStack() as stack:
+        for path, array in arrays.items():
+            file = stack.enter_context(open_private_file(path))
+            np.save(file, array, allow_pickle=False)
+            file.flush()

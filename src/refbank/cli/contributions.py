@@ -29,6 +29,7 @@ from refbank.cli.selection import (
     confirm_action,
     list_part_type_names,
     parse_selection,
+    print_preview,
 )
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
@@ -238,7 +239,7 @@ def retract_contributions(
             return
         selected, ids_by_part_type = _find_selected(client, part_type, selection), defaultdict(list)
         if selected and not yes:
-            _print_selected(selected, as_json)
+            print_preview(_print_selected, selected, as_json)
             confirm_action(f"retract these {len(selected)} contributions")
         for receipt in (record.receipt for record in selected):
             ids_by_part_type[receipt.part_type].append(receipt.contribution_id)

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from refbank.cli.array_files import check_array_paths, write_array
+from refbank.cli.array_files import check_array_paths, write_arrays
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -39,9 +39,11 @@ def export_version(
             manifest.version,
             report_progress=lambda row_count: progress.update(task, completed=row_count),
         )
-        write_array(file, vectors)
-        if vector_ids is not None:
-            write_array(vector_ids, client.export_vector_ids(part_type, manifest.version))
+        if vector_ids is None:
+            write_arrays({file: vectors})
+        else:
+            ids = client.export_vector_ids(part_type, manifest.version)
+            write_arrays({file: vectors, vector_ids: ids})
     (print_json if as_json else print_fields)(
         {
             "version": manifest.version,

@@ -74,8 +74,10 @@ def _load_command(command_name: str | None) -> Callable[..., object]:
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     command_name = next((argument for argument in arguments if argument in COMMANDS), None)
-    if isinstance(sys.stdout, io.TextIOWrapper) and sys.platform == "win32":
-        sys.stdout.reconfigure(encoding="utf-8")  # A pipe's code page lacks most characters.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # The code page of a pipe on Windows lacks most characters.
+        encoding = "utf-8" if sys.platform == "win32" else None
+        sys.stdout.reconfigure(encoding=encoding, errors="backslashreplace")
     try:
         if sys.platform == "win32" and command_name in POSIX_COMMANDS:
             raise InvalidInputError(
@@ -85,4 +87,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
         _load_command(command_name)(arguments, prog_name="refbank")
     except (RefbankError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)
+    except UnicodeEncodeError as error:
+        print(f"error: {error.object!a:.200} is not valid {error.encoding} text", file=sys.stderr)
         sys.exit(1)

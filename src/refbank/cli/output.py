@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
@@ -30,13 +31,20 @@ def format_value(value: object) -> str:
 def format_time(unix_seconds: float | None) -> str | None:
     if unix_seconds is None:
         return None
-    return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    try:
+        return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    except (ValueError, OverflowError, OSError):  # A station may have sent any number.
+        return f"{unix_seconds!r} (not a time in Unix seconds)"
 
 
 def print_json(value: object) -> None:
     """Print `value` on one line. NaN becomes null."""
+    try:
+        encoded = msgspec.json.encode(value)
+    except UnicodeEncodeError:  # A path that is not UTF-8 has surrogates, which `json` escapes.
+        encoded = json.dumps(msgspec.to_builtins(value)).encode()
     sys.stdout.flush()
-    sys.stdout.buffer.write(msgspec.json.encode(value) + b"\n")
+    sys.stdout.buffer.write(encoded + b"\n")
     sys.stdout.buffer.flush()
 
 

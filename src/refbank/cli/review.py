@@ -22,6 +22,7 @@ from refbank.cli.selection import (
     confirm_action,
     list_part_type_names,
     parse_selection,
+    print_preview,
 )
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.selection import Selection
@@ -245,7 +246,7 @@ def reject_contributions(
             held = _list_held(client, part_type, selection)
             uploads = [(item.part_type, item.contribution_id) for item in held]
             if held and not yes:
-                _print_held(held, as_json)
+                print_preview(_print_held, held, as_json)
                 confirm_action(f"reject these {len(held)} uploads")
         reject = functools.partial(client.reject_contribution, reason=reason)
         rejected = _decide_uploads(uploads, reject, "Rejected", as_json)

@@ -17,7 +17,7 @@ from refbank.cli.array_files import (
     check_array_paths,
     convert_slice,
     read_array,
-    write_array,
+    write_arrays,
 )
 from refbank.cli.options import (
     DEFAULT_CONFIG,
@@ -197,7 +197,7 @@ def score_file(
     result = _join_results(parts)
     scores = [_summarize_part(index, part) for index, part in enumerate(parts)]
     if output is not None:
-        write_array(output, result.distances.reshape(array.shape[:-1]))
+        write_arrays({output: result.distances.reshape(array.shape[:-1])})
     if write_heat_maps is not None:
         write_heat_maps(parts)
     if as_json:

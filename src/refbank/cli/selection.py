@@ -2,15 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import sys
+from collections.abc import Callable
 from datetime import datetime
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import typer
 
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError
+
+T = TypeVar("T")
 
 OptionalPartTypeArgument = Annotated[
     str | None, typer.Argument(help="Name of the part type.", show_default="all part types")
@@ -50,6 +54,15 @@ def list_part_type_names(client: Client, part_type: str | None) -> list[str]:
     if part_type is not None:
         return [part_type]
     return [item.name for item in client.list_part_types(from_quorum=True)]
+
+
+def print_preview(print_items: Callable[[T, bool], None], items: T, as_json: bool) -> None:
+    """With `as_json`, a result may follow at a terminal, and must be the only output."""
+    if as_json and sys.stdin.isatty():
+        with contextlib.redirect_stdout(sys.stderr):
+            print_items(items, False)
+    else:
+        print_items(items, as_json)
 
 
 def confirm_action(action: str) -> None:

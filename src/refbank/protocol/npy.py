@@ -50,7 +50,11 @@ def _parse_header(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
     """Return the shape, the order and the dtype."""
     text = header[_PREFIX_BYTES[npy_format.read_magic(io.BytesIO(header))] :].decode("latin-1")
     text = re.sub(r"(?<=\d)L\b", "", text)  # Python 2 wrote long integers.
-    fields = msgspec.convert(ast.literal_eval(text), _Header)
+    try:
+        literal = ast.literal_eval(text)
+    except SystemError:  # The parsers of all threads share a recursion counter in Python 3.11.
+        literal = ast.literal_eval(text)
+    fields = msgspec.convert(literal, _Header)
     return fields.shape, fields.fortran_order, np.dtype(fields.descr)
 
 

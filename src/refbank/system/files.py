@@ -177,9 +177,33 @@ def write_file_atomically(path: Path, data: bytes) -> None:
         file.discard()
 
 
+def _is_replaceable(path: Path) -> bool:
+    target = path.resolve()
+    is_descriptor = path.as_posix().startswith(("/dev/std", "/dev/fd/", "/proc/"))
+    if is_descriptor or not os.access(target.parent, os.R_OK | os.W_OK):
+        return False
+    is_plain_file = target.is_file() and not os.path.ismount(target)
+    return not target.exists() or (is_plain_file and os.access(target, os.W_OK))
+
+
 @contextlib.contextmanager
 def open_private_file(path: Path) -> Iterator[BinaryIO]:
-    """Open an output `path`, which may be a pipe or a device, for its owner alone."""
+    """Open an output `path`, which may be a pipe or a device, for its owner alone.
+
+    A regular file is replaced only if the block succeeds, unless it cannot be renamed.
+    """
+    if _is_replaceable(path):
+        target = path.resolve()
+        descriptor, name = tempfile.mkstemp(dir=target.parent, suffix=AtomicFile.SUFFIX)
+        try:
+            with open(descriptor, "wb") as file:
+                yield file
+                file.flush()
+                os.fsync(descriptor)
+            replace_file(Path(name), target)
+        finally:
+            delete_unused_file(Path(name))
+        return
     with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.
             with contextlib.suppress(PermissionError):  # FAT and some network shares have none.

@@ -103,7 +103,7 @@ def read_records(
     condition, parameters = ("", ()) if part_id is None else ("WHERE part_id = ?", (part_id,))
     order = "DESC" if newest_first else "ASC"
     statement = f"SELECT record FROM verdicts {condition} ORDER BY record_id {order} LIMIT ?"
-    rows = _run_query(path, statement, *parameters, limit)
+    rows = _run_query(path, statement, *parameters, min(limit, 2**63 - 1))
     return [msgspec.json.decode(row, type=VerdictRecord) for row in rows]
 
 

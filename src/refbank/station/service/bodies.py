@@ -10,6 +10,7 @@ from typing import IO, Annotated, Any, Literal
 import msgspec
 import numpy as np
 from aiohttp import BodyPartReader, web
+from aiohttp.http import HttpProcessingError
 from msgspec import Meta
 from numpy.typing import NDArray
 
@@ -97,7 +98,7 @@ async def spool_items(request: web.Request, write_chunk: ChunkWriter) -> list[Ex
         async for name, chunks in _read_items(request):
             start, end = end, await spool_chunks(chunks, write_chunk, end)
             extents.append((name, start, end))
-    except ValueError as error:
+    except (ValueError, HttpProcessingError) as error:
         raise InvalidInputError(f"cannot read the body: {error}") from error
     if end == 0:
         raise InvalidInputError("the body is empty; expected normal parts")

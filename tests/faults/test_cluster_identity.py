@@ -337,7 +337,7 @@ def test_scoring_client_finds_the_restored_cluster_and_then_refuses_an_isolated_
         with Client(endpoints, old.admin_token, site="plant") as client:
             assert client.score_patches("panel", DEFECT).distances[0] == 0
             with new, Client(new.endpoints, old.admin_token) as admin:
-                run_on_cluster(new, "restore", tmp_path / "backup")
+                run_on_cluster(new, "restore", tmp_path / "backup", "--keep-credentials")
                 version = retract_defect(admin, receipt)
                 wait_until(lambda: client.score_patches("panel", DEFECT).version == version)
                 for _ in range(20):

@@ -11,6 +11,9 @@ it.
 it at once. The new approval gets `OverloadedError`. While the budget is exceeded and a summary is
 unsent, no further one is made.
 
+The same holds for a patch whose cover a restore has lost, or a retraction from a bank that is not
+full. In an outage, an equal row covers no new patch once the station knows of any removal.
+
 **Cost.** A station that approves more uncovered patches than its upload budget sends eventually
 refuses approvals. If nothing can be evicted, summaries come on top of the budget.
 

@@ -13,7 +13,9 @@ withdrawals, and its withdrawn approvals. A review now holds the range of its ap
 tells an old disk's batches from a new PC's with the same IDs. For a review from an earlier release,
 batches with those IDs that were approved up to a day after the hold are quarantined.
 
-**Attempts and alternatives.** Storing every approval in the review could add a megabyte to the
+**Attempts and alternatives.** The range alone also matched a batch from a third state of the disk, as
+the model-based test showed, so a review has a short checksum of each approval time too.
+Storing every approval in the review could add a megabyte to the
 metadata store for one upload.
 
 **Cost.** One more quorum read for each sync and each upload, and two new endpoints. The cluster

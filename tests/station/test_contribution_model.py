@@ -121,6 +121,7 @@ class Model:
         self.options = {
             "disk_budget_bytes": self.random.choice([DISK_BUDGET_BYTES, DISK_BUDGET_BYTES, 2**30]),
             "upload_vectors_per_hour": self.random.choice([48, 10_000]),
+            "scoring": self.random.choice(["cluster", "auto"]),
             "retention_seconds": self.random.choice([1, 10**7]),
         }
         self.open_station()
@@ -207,8 +208,8 @@ class Model:
         self.line.now += 3600
         disk = self.disk
         known = {r for r in self.removals if r.is_complete} | disk.recorded_removals
-        self.station.sync_contributions(timeout_seconds=timeout_seconds)
         disk.seen_removals |= set(self.removals if timeout_seconds else ())
+        self.station.sync_contributions(timeout_seconds=timeout_seconds)
         self.is_synced = self.station.get_state().last_sync_error is None
         if self.is_synced:
             disk.recorded_removals |= known
@@ -226,6 +227,23 @@ class Model:
     def sync_with_fault(self):
         with self.inject_fault("submit_contribution") as timeout_seconds:
             self.sync_station(timeout_seconds)
+
+    def sync_with_crash(self):
+        """End the sync before a random write to the station's database, and restart."""
+        database, thread = self.station._components.database, threading.current_thread()
+        run_query, countdown = database.run_query, itertools.count(self.random.randrange(40), -1)
+
+        def run_or_crash(statement, *parameters):
+            is_write = threading.current_thread() is thread and not statement.startswith("SELECT")
+            if is_write and next(countdown) == 0:
+                raise SystemExit
+            return run_query(statement, *parameters)
+
+        database.run_query = run_or_crash
+        with contextlib.suppress(SystemExit):
+            self.sync_station()
+        del database.run_query
+        self.restart_station()
 
     def deliver_delayed_call(self):
         if calls := self.network.delayed_calls:
@@ -318,6 +336,7 @@ class Model:
             self.approve_part_again: 8,
             self.sync_without_fault: 14,
             self.sync_with_fault: 10,
+            self.sync_with_crash: 4,
             self.deliver_delayed_call: 5,
             self.withdraw_batch: 4,
             self.withdraw_with_fault: 2,

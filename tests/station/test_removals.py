@@ -378,6 +378,54 @@ def test_disk_budget_refuses_approvals_and_keeps_the_waiting_patches(line):
     assert count_bank_rows(line, *parts) == [PATCH_COUNT] * len(parts)
 
 
+def fill_disk(station):
+    with pytest.raises(errors.OverloadedError):
+        for seed in range(100, 120):
+            station.add_approved_patches(create_part(seed))
+
+
+def test_disk_budget_keeps_patches_whose_cover_is_retracted(line):
+    part = create_part(0)
+    receipt = line.client.submit_contribution(line.part_type, part, station_id="x", sequence=1)
+    line.client.wait_until_published(receipt)
+    options = {"disk_budget_bytes": SMALL_BUDGET_BYTES, "upload_vectors_per_hour": PATCH_COUNT}
+    with line.open_station(**options) as station:
+        station.add_approved_patches(part)
+        station.add_approved_patches(create_part(1))
+        line.sync_station(station)
+        line.retract_contribution(receipt)
+        assert station.sync_contributions() == []  # The upload budget is used up.
+        assert station.get_state().waiting_patch_count == PATCH_COUNT
+        fill_disk(station)
+    with line.open_station() as station:
+        line.settle_stations(station)
+    assert count_bank_rows(line, part) == [PATCH_COUNT]
+
+
+def test_a_replicas_withdrawn_rows_cover_no_later_approval_in_an_outage(line, monkeypatch):
+    def refuse_call(*_, **__):
+        raise errors.UnavailableError("the test blocks this call")
+
+    part = create_part(0)
+    with line.open_station(scoring="local", disk_budget_bytes=SMALL_BUDGET_BYTES) as station:
+        batch_id = station.add_approved_patches(part)
+        line.sync_station(station)
+        line.client.resize_part_type(line.part_type, 500 + PATCH_COUNT)
+        line.wait_until(lambda: line.get_head().filter_threshold > 0)
+        line.sync_station(station)
+        line.wait_until(lambda: station.get_state().replica_version == line.get_head().version)
+        with monkeypatch.context() as patch:
+            patch.setattr(line.client, "list_station_changes", refuse_call)
+            with pytest.raises(errors.UnavailableError):
+                station.withdraw_batch(batch_id)
+            station.add_approved_patches(part)
+            assert station.sync_contributions() == []
+            fill_disk(station)
+        line.client.resize_part_type(line.part_type, 10_000)
+        line.settle_stations(station)
+    assert count_bank_rows(line, part) == [PATCH_COUNT]
+
+
 def test_batch_with_corrupt_patches_is_listed(line):
     with line.open_station() as station:
         batch_id = station.add_approved_patches(create_part(0))

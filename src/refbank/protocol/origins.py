@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from typing import Annotated
 
 import msgspec
@@ -28,6 +29,10 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Compare within one upload. Another disk issues batch IDs again, but at other times."""
         times = {self.approved_at, other.approved_at} - {None}
         return self.batch_id == other.batch_id and len(times) <= 1
+
+    def compute_checksum(self) -> int:
+        """Return four digits that almost always differ for another disk's batch with this ID."""
+        return zlib.crc32(repr(self.approved_at).encode()) % 10_000
 
     def is_same_batch(self, other: Approval) -> bool:
         """Compare approvals of different uploads. Without a time, a batch ID identifies nothing."""

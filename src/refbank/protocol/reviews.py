@@ -58,6 +58,7 @@ class HeldContribution(msgspec.Struct, frozen=True, kw_only=True):
     recent_contribution_ids: tuple[str, ...] = ()
     # The first and last `approved_at` of its batches, if the upload named all of them.
     approval_time_range: tuple[float, float] | None = None
+    approval_checksums: tuple[int, ...] = ()  # of the approvals of `batch_ids`, likewise
 
 
 class ReviewedUpload(msgspec.Struct, frozen=True, kw_only=True):

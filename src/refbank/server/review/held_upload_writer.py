@@ -57,6 +57,10 @@ class HeldUploadWriter:
 
         Raises ReviewQuotaError.
         """
+        origins = upload.origins
+        time_range = origins.find_time_range() if origins else None
+        approvals = [item.approval for item in origins.approvals] if origins and time_range else []
+        checksums = {approval.batch_id: approval.compute_checksum() for approval in approvals}
         review = HeldContribution(
             contribution_id=upload.contribution_id,
             part_type=self._name,
@@ -68,7 +72,8 @@ class HeldUploadWriter:
             held_at=time.time(),
             reason=reason,
             batch_ids=upload.batch_ids,
-            approval_time_range=upload.origins.find_time_range() if upload.origins else None,
+            approval_time_range=time_range,
+            approval_checksums=tuple(checksums.get(i, 0) for i in upload.batch_ids if checksums),
         )
         # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
         quota_key = keys.format_quota_key(self._name, upload.station_id)

@@ -174,7 +174,7 @@ class Delivery:
         return True
 
     def _apply_review(self, entry: OutboxEntry, error: ReviewError) -> None:
-        if entry.review_state == "rejected":
+        if entry.review_state == "rejected" or entry.review_state == error.code == "held":
             return
         entry.review_reason = error.reason
         if isinstance(error, ContributionRejectedError):

@@ -58,7 +58,11 @@ def invalidate_covers(
             if is_stale.any():
                 segment.coverage["distance"][is_stale] = np.inf
                 segment.coverage["vector_id"][is_stale] = -1
-                reference_set.write_coverage(segment)
+                # A full bank evicts rows all the time, and nearly all their patches stay covered.
+                if is_lost or (head and head.filter_threshold == 0):
+                    reference_set.write_scores(segment, properties.filter_threshold)
+                else:
+                    reference_set.write_coverage(segment)
         properties.checked_version = head.version if head else 0
         properties.cluster = cluster
         # Rounded like the stored distances, so that comparisons agree in either precision.
@@ -68,15 +72,19 @@ def invalidate_covers(
 
 
 def uncover_reapproved_patches(
-    reference_set: ReferenceSet, array_ids: list[int], removed_ids: VectorIds
+    reference_set: ReferenceSet, array_ids: list[int], removed_ids: VectorIds | None
 ) -> None:
-    """A patch is not covered by an equal row among the sorted `removed_ids`.
+    """A patch is not covered by an equal row among the sorted `removed_ids`, or any if None.
 
     Those rows are about to leave the bank, and their earlier copies are already quarantined.
     """
-    for segment in reference_set.read_segments(array_ids if len(removed_ids) else ()):
+    if removed_ids is not None and len(removed_ids) == 0:
+        return
+    for segment in reference_set.read_segments(array_ids):
         coverage = segment.coverage[indices := segment.find_withheld()]
-        is_equal = (coverage["distance"] == 0) & _find_members(coverage["vector_id"], removed_ids)
+        is_equal = coverage["distance"] == 0
+        if removed_ids is not None:
+            is_equal &= _find_members(coverage["vector_id"], removed_ids)
         if is_equal.any():
             reference_set.uncover_patches(segment, indices[is_equal])
 

@@ -207,6 +207,10 @@ class ReferenceSet:
         rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
         return [key for key, batch_id in rows if batch_ids is None or batch_id in batch_ids]
 
+    def list_unsummarized_array_ids(self) -> list[int]:
+        statement = "SELECT array_id FROM segments WHERE residual_radius IS NULL"
+        return [array_id for (array_id,) in self._database.run_query(statement)]
+
     def read_segments(self, array_ids: Iterable[int]) -> Iterator[Segment]:
         """Yield the segments that still exist, one at a time."""
         for array_id in array_ids:

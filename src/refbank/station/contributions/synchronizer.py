@@ -131,6 +131,9 @@ class Synchronizer:
         if has_budget and not isinstance(self.last_error, OverloadedError):
             if self.last_error is not None and (manifest := get_local_manifest()):
                 self._filter_offline(bank, manifest, self._exclude_held(array_ids))
+            if self.last_error is not None and delivery.list_removed_digests():
+                new_ids = reference_set.list_unsummarized_array_ids()
+                uncover_reapproved_patches(reference_set, new_ids, None)
             self._summarize_patches(array_ids, available_count, delivery)
         if self.last_error is None:
             with self._record_errors():

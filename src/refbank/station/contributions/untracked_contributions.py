@@ -84,11 +84,13 @@ class ForeignContributions:
         if len(batch_ids) == MAX_BATCH_ID_COUNT:  # The review omits the older ones.
             batch_ids.update(range(1, min(batch_ids)))
         start, end = review.approval_time_range or (0.0, review.held_at + _CLOCK_MARGIN_SECONDS)
+        checksums = dict(zip(review.batch_ids, review.approval_checksums, strict=False))
         return [
-            batch_id
-            for batch_id in sorted(batch_ids)
-            if batch_id <= last_batch_id
-            and start <= (self._reference_set.read_approval(batch_id).approved_at or 0.0) <= end
+            item.batch_id
+            for item in map(self._reference_set.read_approval, sorted(batch_ids))
+            if item.batch_id <= last_batch_id
+            and start <= (item.approved_at or 0.0) <= end
+            and checksums.get(item.batch_id) in (None, item.compute_checksum())
         ]
 
     def _create_contribution(self, ledger: StationLedger, digest: str) -> ForeignContribution:
@@ -118,12 +120,13 @@ class ForeignContributions:
         digests -= self.list_contributions().keys()
         if not (digests or starts_sync):
             return
-        new_records = [ledger.records[digest] for digest in digests & ledger.records.keys()]
+        radii = [ledger.records[key].residual_radius for key in digests & ledger.records.keys()]
+        radii += [u.review.residual_radius for key, u in ledger.reviews.items() if key in digests]
         with self._database.update_properties() as properties:
             for digest in sorted(digests):
                 self.write_contribution(self._create_contribution(ledger, digest))
             # `refbank contribute` may import a file with the station's credential.
-            has_uploads = any(r.residual_radius < UNKNOWN_RESIDUAL_RADIUS for r in new_records)
+            has_uploads = any(radius < UNKNOWN_RESIDUAL_RADIUS for radius in radii)
             if (discoveries := properties.foreign_discoveries) is None:
                 properties.foreign_discoveries = []
             elif starts_sync:

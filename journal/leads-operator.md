@@ -16,6 +16,10 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A recovery may lose an unmatched retraction, which waits for the catalog's periodic save | Read: each change triggers the save on every node, so only a loss of the store and all nodes within that write loses it. Such a retraction repeats one that a disaster lost, and is repeated again after the next |
 | With etcd below 3.4.16, a recovery reads the database without the log | Read: revocations and tails come from the catalog files and entry copies, stations resend held uploads, and an unlisted token can be revoked. A rejection of the last moment may be missed, and that upload is then screened again |
 | A name that is created, deleted and reused after the last backup gets its first ID back | Open. The backup equals that of a cluster which only created it, whose stations must resend. The manual says to create it with its last ID, which refuses the deleted one's stations |
+| `review reject --retract-recent`, interrupted after its rejections, retracts nothing when repeated | Reproduced and fixed: it retracts first |
+| A retried `create_credential` lists two credentials | Read: nobody has the token of the first, since its response was lost |
+| A corrupt `backup-index` has no second copy | Read: both commands fail and name the file. A backup into a new directory replaces it |
+| A restore takes no lock on the backup | Read: a concurrent backup deletes only shards, which are recomputed, and blobs that it has packed. The restore can fail, and be repeated |
 | A reader gets the rows of a retracted contribution | Read: as `openapi.json` says. A reader can export the versions that had those rows |
 | Shards of failed backups stay until a run succeeds | Read: true, but the command fails loudly, and the previous backup stays usable |
 | A new node under libfaketime was not up after 240 s | Seen again. The node had exited, since running `etcd --version` failed with EINVAL under that library. No hang |

@@ -10,8 +10,9 @@ from refbank import Station
 from refbank.banks.backup import open_backup_blobs, read_backup_index
 from refbank.banks.store import read_ledger_chunk
 from refbank.cli import backup
+from refbank.client.restore import RestoreClient
 from refbank.concurrency import run_coroutine
-from refbank.errors import AuthenticationError, NotFoundError
+from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.credentials import read_claims
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
@@ -150,6 +151,32 @@ def test_a_station_of_a_part_type_deleted_after_the_backup_resends_nothing(
         with Station(client, "door", station_id="s1", state_directory="state") as station:
             station.sync_contributions()
         assert client.list_station_changes("door", "s1", after_version=0) == []
+
+
+def test_an_upload_is_refused_until_the_restore_has_loaded_its_part_type(
+    cli, old_cluster, publish_part_type, create_rows, monkeypatch
+):
+    async def fail_head(*_):
+        raise UnavailableError("interrupted")
+
+    publish_part_type(old_cluster.create_client(), "door")
+    cli.read_text("backup", "backup")
+    old_cluster.close()
+    with LocalCluster("restored", 1) as cluster:
+        client, arguments = (
+            cluster.create_client(),
+            ("restore", "backup", "-c", cluster.client_config_path),
+        )
+        with monkeypatch.context() as patch:
+            patch.setattr(RestoreClient, "restore_head", fail_head)
+            assert "interrupted" in cli.read_error(*arguments)
+        with pytest.raises(UnavailableError):
+            client.submit_contribution(
+                "door", create_rows(50, 2), station_id="s", sequence=2, timeout_seconds=2
+            )
+        cli.read_text(*arguments)
+        publish_part_type(client, "door", 2)
+        assert client.get_manifest("door").row_count == 100
 
 
 def test_verify_reports_a_corrupt_copy_of_a_deleted_part_type(cli, old_cluster, publish_part_type):

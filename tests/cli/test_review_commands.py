@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
-from refbank import errors
+from refbank import Client, errors
 from refbank.cli import contribute
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.testing import LocalCluster
@@ -206,3 +206,21 @@ def test_a_confirmed_selection_prints_one_json_value(admin_cli, part_types, send
         )
         assert len(json.loads(result.output)) == 1
         assert station_id in result.error_output
+
+
+def test_an_interrupted_rejection_still_retracts_the_recent_uploads(
+    admin_cli, admin_client, part_types, send_rows, monkeypatch
+):
+    def fail_retraction(*_, **__):
+        raise errors.UnavailableError("interrupted")
+
+    name = part_types[0]
+    accepted_id = send_rows(name, "faulty")
+    send_rows(name, "faulty", gain=1000)
+    arguments = ("review", "reject", name, "--station-id", "faulty", "--yes", "--retract-recent")
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "retract_contributions", fail_retraction)
+        assert admin_cli.run_command(*arguments).exit_code == 1
+    admin_cli.read_text(*arguments)
+    assert admin_client.get_contribution(name, accepted_id).retraction is not None
+    assert admin_client.list_held_contributions(name) == []

@@ -121,17 +121,7 @@ async def _restore_entries(
             await restore.restore_tombstone(tombstone)
         for entry in entries:
             part_type = entry.part_type
-            await asyncio.to_thread(
-                client.create_part_type,
-                part_type.name,
-                part_type.dimension,
-                part_type.capacity,
-                extractor_id=part_type.extractor_id,
-                epsilon=part_type.epsilon,
-                shard_count=part_type.shard_count,
-                is_restored=True,
-                restored_id=part_type.part_type_id,
-            )
+            await restore.restore_part_type(part_type, awaits_head=entry.digest is not None)
             await asyncio.to_thread(
                 client.configure_part_type, part_type.name, part_type.settings, is_restored=True
             )

@@ -159,12 +159,14 @@ def _offer_retraction(rejected: Sequence[HeldContribution], may_ask: bool) -> bo
     return False
 
 
-def _retract_recent(client: Client, rejected: Sequence[HeldContribution]) -> None:
+def _retract_recent(
+    client: Client, rejected: Sequence[HeldContribution], given_reason: str | None = None
+) -> None:
     retracted_keys: set[tuple[str, str]] = set()
     for review in rejected:
         name, rejection = review.part_type, review.rejection
         ids = [i for i in review.recent_contribution_ids if (name, i) not in retracted_keys]
-        reason = f"the station's upload {review.contribution_id} was rejected"
+        reason = given_reason or f"the station's upload {review.contribution_id} was rejected"
         client.retract_contributions(name, ids, reason=(rejection and rejection.reason) or reason)
         retracted_keys.update((name, contribution_id) for contribution_id in ids)
     for name, contribution_id in retracted_keys:
@@ -248,6 +250,12 @@ def reject_contributions(
             if held and not yes:
                 print_preview(_print_held, held, as_json)
                 confirm_action(f"reject these {len(held)} uploads")
+            if retract_recent and _list_recent_ids(held):
+                # First, since a repeated command would no longer select the rejected uploads.
+                if not as_json:
+                    _print_recent(held)
+                _retract_recent(client, held, reason)
+                retract_recent = False
         reject = functools.partial(client.reject_contribution, reason=reason)
         rejected = _decide_uploads(uploads, reject, "Rejected", as_json)
         if _list_recent_ids(rejected) and retract_recent is not False:

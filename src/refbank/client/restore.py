@@ -6,11 +6,13 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Sequence
 
+import msgspec
+
 from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
-from refbank.protocol.messages import Credential, Tombstone
+from refbank.protocol.messages import Credential, PartType, PartTypeRequest, Tombstone
 from refbank.storage.blobs import BlobStore
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -40,6 +42,19 @@ class RestoreClient:
     async def restore_tombstone(self, tombstone: Tombstone) -> None:
         path = "/v1/restore/tombstones"
         await self._request("POST", path, Tombstone, DEFAULT_TIMEOUT_SECONDS, message=tombstone)
+
+    async def restore_part_type(self, part_type: PartType, *, awaits_head: bool) -> None:
+        """With `awaits_head`, it accepts no upload until `restore_head`."""
+        message = msgspec.convert(part_type, PartTypeRequest, from_attributes=True)
+        query = {
+            "is_restored": 1,
+            "restored_id": part_type.part_type_id,
+            "awaits_head": int(awaits_head),
+        }
+        path = format_path(part_type.name)
+        await self._request(
+            "PUT", path, PartType, DEFAULT_TIMEOUT_SECONDS, message=message, query=query
+        )
 
     async def restore_receipt_key(self, public_key: str) -> None:
         path = f"/v1/restore/receipt-keys/{validate_digest(public_key, 'public_key')}"

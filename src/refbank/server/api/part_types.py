@@ -35,6 +35,7 @@ class RestoreQuery(ChangeQuery, frozen=True):
 
 class CreationQuery(RestoreQuery, frozen=True):
     restored_id: str | None = None
+    awaits_head: bool = False  # Uploads are refused until the restore sets the head.
 
 
 class QuorumQuery(msgspec.Struct, frozen=True):
@@ -111,7 +112,12 @@ class PartTypeApi:
         restored_id = (query.restored_id or name) if query.is_restored else None
         return create_json_response(
             await part_types.create_part_type(
-                self._coordinator, name, message, restored_id, query.revision
+                self._coordinator,
+                name,
+                message,
+                restored_id,
+                query.revision,
+                awaits_head=query.awaits_head,
             )
         )
 

@@ -193,6 +193,7 @@ class RestoreApi:
             await archive.coordinator.write_catalog(
                 {head_key: 0, pending_key: 0},
                 {head_key: msgspec.json.encode(head), pending_key: b"1"},
+                [keys.HOLDS + name],
             )
         # This also succeeds for a repeated call, after the bank has been published again.
         await archive.read_head()

@@ -35,6 +35,7 @@ TAILS = "tail/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit
 LEASES = "leases/"
 HOLDS = "holds/"  # while present, the part type's tail does not grow
+RESTORE_HOLD = b"restore"  # the value of a hold that ends when a restore sets the head
 
 REVIEWS = "reviews/"  # everything about held and rejected uploads
 HELD_UPLOADS = "reviews/held/"

@@ -79,8 +79,14 @@ async def create_part_type(
     request: PartTypeRequest,
     restored_id: str | None = None,
     revision: int | None = None,
+    *,
+    awaits_head: bool = False,
 ) -> PartType:
-    """A restored name is not new, so it may differ from another only by case."""
+    """A restored name is not new, so it may differ from another only by case.
+
+    With `awaits_head`, the new part type accepts no upload until a restore has set its head.
+    """
+    hold = {keys.HOLDS + name: keys.RESTORE_HOLD} if awaits_head else {}
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
     shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
@@ -102,7 +108,7 @@ async def create_part_type(
         checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
         await coordinator.write_catalog(
             {k: snapshot.get_revision(k) for k in checked_keys},
-            {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode()},
+            {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold},
         )
         snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
     catalog.apply_snapshot(snapshot.records)

@@ -14,7 +14,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from refbank.errors import NotFoundError, OverloadedError
+from refbank.errors import NotFoundError, OverloadedError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
     Contribution,
@@ -118,7 +118,12 @@ class Ingest:
             reads=[self._hold_key, self._rollback_key],
         )
         refuse_after_rollback(result.records, self._name)
-        if self._hold_key in result.records:
+        if hold := result.records.get(self._hold_key):
+            if hold.value == keys.RESTORE_HOLD:
+                raise UnavailableError(
+                    f"part_type={self._name!r} accepts no change until `refbank restore` has "
+                    "loaded it"
+                )
             await self._wait_until_released(snapshot)
         return result.succeeded
 

@@ -20,3 +20,9 @@ verdict on the cluster and before the replica has that version, the line stops.
 **Test.** `test_retracted_defect_stops_passing_after_15_minutes` and
 `test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk` in
 tests/station/test_stuck_replicas.py.
+
+**A failed attempt.** The first rule refused every part that the cluster had not passed, without a
+score. The fault `fill_line_disk` then lost 3 parts. The rule now needs a missing retraction, and a
+score on the cluster above the replica's threshold. That still contradicts the checker's rule that a
+usable replica judges every part, since the only judgment would be a known wrong pass. The checker
+now accepts this one refusal, if its own scan of the newer version confirms the score.

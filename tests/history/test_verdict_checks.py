@@ -119,6 +119,13 @@ def test_part_that_is_unlike_the_calibration_needs_only_its_score(line):
     line.assert_caught("P5", "lost a part")
 
 
+def test_refusal_for_a_newer_version_needs_a_failing_score_there(line):
+    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e-9)
+    assert check_history(line.events).violations == []
+    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e9)
+    line.assert_caught("P5", "version=3 covers")
+
+
 def test_parts_may_be_lost_without_a_replica(line):
     line.judge_part(3, scoring="cluster")
     line.refuse_part()

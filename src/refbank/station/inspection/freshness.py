@@ -9,6 +9,20 @@ from refbank.station.replica.status import MAX_POLL_FAILURE_SECONDS, ReplicaStat
 from refbank.station.results import Verdict
 
 
+def check_newer_failure(verdict: Verdict, failure: Verdict, status: ReplicaStatus) -> Verdict:
+    """Refuse a pass that needs removed rows. `failure` is the part's verdict on the cluster."""
+    is_uncovered = (failure.score or 0.0) > (verdict.threshold or 0.0)
+    lacks_retraction = (verdict.version or 0) < min(status.retracted_version, failure.version or 0)
+    if verdict.outcome != "pass" or not (is_uncovered and lacks_retraction):
+        return verdict
+    reason = (
+        f"the part fails on version={failure.version}, which the station cannot store, and its "
+        f"replica lacks the retraction of version={status.retracted_version}; check the disk of "
+        "state_directory"
+    )
+    return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+
+
 def check_freshness(
     verdict: Verdict,
     status: ReplicaStatus,

@@ -23,7 +23,7 @@ from refbank.station.calibration.part_shapes import check_grid_width
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
-from refbank.station.inspection.freshness import check_freshness
+from refbank.station.inspection.freshness import check_freshness, check_newer_failure
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.scoring_paths import ScoringPaths
@@ -81,8 +81,7 @@ class Inspector:
         above_threshold_only: bool,
         timeout_seconds: float,
     ) -> Verdict:
-        # If the floor cannot be stored, the replica must not pass what the cluster has rejected.
-        rejected_versions: list[int] = []
+        failures: list[Verdict] = []  # not returned, because their floor could not be stored
 
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
@@ -95,12 +94,10 @@ class Inspector:
                 if judgment is None:
                     continue
                 verdict, result = judgment
-                if verdict.outcome != "pass":
-                    rejected_versions.append(result.version)
-                elif result.version < max(rejected_versions, default=0):
-                    raise UnavailableError(
-                        f"the part does not pass on a version above {result.version}"
-                    )
+                if verdict.outcome == "fail":
+                    failures.append(verdict)
+                elif failures:
+                    verdict = check_newer_failure(verdict, failures[-1], self.paths.get_status())
                 if self.floor.advance_version(
                     result.version, result.digest, options.timeout_seconds
                 ):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import os
+import re
 import sys
 import threading
 import time
@@ -71,6 +72,7 @@ def _inspect_part(
             vector_ids=events.pack_array(verdict.vector_ids),
             top_count=top_count,
         )
+    failure = re.match(r"the part fails on version=(\d+)", verdict.reason or "")
     return events.Verdict(
         part_type=station.part_type,
         station_id=station.station_id,
@@ -83,6 +85,7 @@ def _inspect_part(
         scoring=verdict.scoring,
         seconds_since_confirmation=verdict.seconds_since_confirmation,
         is_unlike_calibration=has_defect and "unlike the calibration" in (verdict.reason or ""),
+        failing_version=int(failure[1]) if failure else None,
     )
 
 

@@ -156,6 +156,7 @@ class Verdict(_Event, frozen=True, kw_only=True):
     scoring: str | None = None
     seconds_since_confirmation: float | None = None
     is_unlike_calibration: bool = False  # The load made the part so, and `reason` says so.
+    failing_version: int | None = None  # a newer one on which `reason` says that the part fails
 
 
 class HeldOutParts(_Event, frozen=True, kw_only=True):

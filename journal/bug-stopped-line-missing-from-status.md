@@ -11,7 +11,7 @@ status 401. Both were logged only at the level INFO.
 
 **Fix.** The station shortens a report until it fits, starting with repeated contribution IDs. A higher
 limit would not have helped against nodes of 0.4.0. A Station whose token may not report under its ID
-does not open. A refused report is a warning.
+does not open. A report that gets status 401 is a warning.
 
 **Cost.** A reader's credential, which could never report or contribute, opens no Station.
 

@@ -30,6 +30,19 @@ Refused calibrations of 99 parts, on the data that chose the constants:
 | Uniform, normal and Student's t in 2 to 8 dimensions, 10 to 2,000 rows | 0 of 256 |
 | Uniform on a line, 10 to 2,000 rows | 5 of 64 |
 
+Real stations on new seeds (91; for `clustered` also 92), with 99 calibration parts: good parts that
+fail, of 300, and defects that fail, of 100. No part was `not_inspected`.
+
+| Workload, approved parts | Release 0.4.0 | With all fixes of the calibration |
+| --- | --- | --- |
+| `clustered`, 60 | 0, 1; 2, 0 | Refused |
+| 125 | 7, 40; 32, 37 | Refused |
+| 1,000 | 4, 69; 2, 81 | The same |
+| `overlapping`, 60; 125; 1,000 | 5, 70; 6, 73; 17, 90 | The same |
+| `isotropic`, 250 | 22, 80 | The same |
+| `diffuse`, 250 | 1, 77 | The same |
+| The tutorial's ResNet features, 40 | 5, and 60 of 60 scratches | The same |
+
 **Wrong guesses.**
 
 - *The ratio of a part's score to its median patch shows it.* It is as high for any bank in two dimensions.

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import atexit
 import random
+import threading
+import weakref
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar, cast
 
@@ -11,6 +14,26 @@ from refbank.thread_pool import ThreadPool
 
 T = TypeVar("T")
 _IO_THREAD_COUNT = 32
+_EXIT_TIMEOUT_SECONDS = 10.0
+
+_stop_requests: weakref.WeakKeyDictionary[threading.Thread, Callable[[], object]]
+_stop_requests = weakref.WeakKeyDictionary()
+
+
+def stop_at_exit(thread: threading.Thread, request_stop: Callable[[], object]) -> None:
+    """End the event loop's `thread` when the program exits. `request_stop` must not refer to it.
+
+    A callback of uvloop causes a segmentation fault once the interpreter is finalized.
+    """
+    _stop_requests[thread] = request_stop
+
+
+@atexit.register
+def _stop_loop_threads() -> None:
+    for thread, request_stop in reversed(list(_stop_requests.items())):  # A replica uses a client.
+        if thread.is_alive():  # A forked child has none of its parent's threads.
+            request_stop()
+            thread.join(_EXIT_TIMEOUT_SECONDS)
 
 
 def create_event_loop() -> asyncio.AbstractEventLoop:

@@ -15,7 +15,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 import msgspec
 
 from refbank.client.async_client import AsyncClient
-from refbank.concurrency import create_event_loop, log_loop_error
+from refbank.concurrency import create_event_loop, log_loop_error, stop_at_exit
 from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
@@ -87,6 +87,7 @@ class Client:
         )
         self._thread.start()
         self._finalizer = weakref.finalize(self, _stop_event_loop, self._loop, self._process_id)
+        stop_at_exit(self._thread, self._finalizer)
 
     @classmethod
     def from_config(cls, path: Path | str) -> Self:

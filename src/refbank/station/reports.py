@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from refbank.errors import UnavailableError
+from refbank.errors import AuthenticationError
 from refbank.protocol.stations import (
     MAX_REPORT_BYTES,
     REPORT_INTERVAL_SECONDS,
@@ -82,7 +82,7 @@ class ReportSender:
             try:
                 received, has_failed = self._send_report(self._session_id), False
             except Exception as error:  # The thread must outlive any failure of one report.
-                level = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING
+                level = logging.WARNING if isinstance(error, AuthenticationError) else logging.INFO
                 logger.log(level, "the cluster has not received the station's report: %r", error)
                 has_failed = True
                 continue

@@ -19,6 +19,7 @@ from refbank.concurrency import (
     create_event_loop,
     gather_or_cancel,
     retry_with_backoff,
+    stop_at_exit,
 )
 from refbank.errors import (
     AuthenticationError,
@@ -132,7 +133,9 @@ class StationReplica:
         self._listener: asyncio.Future[VersionListener] = self._loop.create_future()
         self._task = self._loop.create_task(self._follow_forever())
         self._thread = threading.Thread(target=self._run_loop, name="refbank-replica", daemon=True)
+        self._request_stop = functools.partial(self._loop.call_soon_threadsafe, self._task.cancel)
         self._thread.start()
+        stop_at_exit(self._thread, self._request_stop)
 
     def start(self, listener: VersionListener) -> None:
         self._loop.call_soon_threadsafe(self._listener.set_result, listener)
@@ -140,7 +143,7 @@ class StationReplica:
     def close(self) -> None:
         if self._loop.is_closed():
             return
-        self._loop.call_soon_threadsafe(self._task.cancel)
+        self._request_stop()
         self._thread.join()
         self._loop.close()
         with contextlib.suppress(OSError):
@@ -208,7 +211,8 @@ class StationReplica:
         with contextlib.suppress(asyncio.CancelledError):
             self._loop.run_until_complete(self._task)
         # No thread may write to the state directory once the station has released it.
-        self._loop.run_until_complete(self._loop.shutdown_default_executor())
+        with contextlib.suppress(RuntimeError):  # From Python 3.12, no thread starts at the exit.
+            self._loop.run_until_complete(self._loop.shutdown_default_executor())
 
     async def _follow_forever(self) -> None:
         """The head is polled whatever a disk does."""

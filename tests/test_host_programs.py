@@ -199,3 +199,12 @@ def test_blas_thread_count_that_the_program_sets_meanwhile_stays():
     with limit_blas_threads():
         set_blas_thread_count(2)
     assert get_blas_thread_count() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="OpenBLAS has one thread count for the whole process")
+@pytest.mark.usefixtures("three_blas_threads")
+def test_blas_thread_count_that_the_program_saves_meanwhile_is_its_own():
+    with limit_blas_threads():
+        saved_count = get_blas_thread_count()
+    set_blas_thread_count(saved_count)
+    assert get_blas_thread_count() == 3

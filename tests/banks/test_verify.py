@@ -83,3 +83,15 @@ def test_only_a_recovered_entry_may_repeat_a_sequence(
     publish_with_sequence(publisher, 77, is_recovered=is_first_recovered)
     publish_with_sequence(publisher, 77, is_recovered=is_second_recovered)
     assert list_failures(publisher) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="only its time shows that a ledger entry was recovered")
+def test_a_clock_that_is_behind_excuses_no_repeated_sequence(publisher, first):
+    publish_with_sequence(publisher, 77)
+    contribution = publisher.create_contribution(5)
+    acknowledged_at = publisher.head.created_at - 0.01
+    receipt = msgspec.structs.replace(
+        contribution.receipt, sequence=77, acknowledged_at=acknowledged_at
+    )
+    publisher.publish_version([msgspec.structs.replace(contribution, receipt=receipt)])
+    assert list_failures(publisher) == ["ledger"]

@@ -246,6 +246,23 @@ def test_a_revoked_token_gives_its_reason(page, cluster):
     assert "revoked" in page.get_by_role("alert").inner_text()
 
 
+def test_no_cause_is_claimed_for_a_node_that_has_just_failed(page, cluster):
+    open_page(page, cluster)
+    wait_for_refreshes(page)
+    cluster.kill_node(SCORING_NODE)
+
+    def is_shown_as_down():
+        text = page.locator("#problems").inner_text()
+        assert "sent no report" not in text or "the cause is unknown" in text
+        return "answers no heartbeats" in text
+
+    try:
+        wait_until(is_shown_as_down)
+    finally:
+        cluster.start_node(SCORING_NODE)
+        cluster.wait_until_ready()
+
+
 def test_failures_lead_the_page_and_stale_data_keeps_its_time(page, cluster):
     open_page(page, cluster)
     states = find_cells(page, "nodes", "State")

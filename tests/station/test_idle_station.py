@@ -3,9 +3,7 @@
 
 def test_an_idle_station_reports_the_need_for_a_recalibration(line, monkeypatch):
     monkeypatch.setattr("refbank.station.reports.REPORT_INTERVAL_SECONDS", 0.1)
-    monkeypatch.setattr(
-        "refbank.station.calibration.calibrator._VERSION_CHECK_SECONDS", 0.1, raising=False
-    )
+    monkeypatch.setattr("refbank.station.calibration.calibrator._VERSION_CHECK_SECONDS", 0.1)
     line.create_part_type(capacity=1000)
     vectors = line.sample_patches(400)
     receipt = line.client.submit_contribution(line.part_type, vectors, station_id="x", sequence=1)

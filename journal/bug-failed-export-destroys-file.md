@@ -1,0 +1,13 @@
+# A failed export destroyed the previous file
+
+**Found by** the developers, from reading.
+
+**Cause.** Outputs were truncated and written in place, and the rows before the IDs were downloaded.
+
+**Fix.** Exports, score files and heat maps are written beside their path and renamed, once all
+outputs are complete. Pipes, devices, mounted files and files in a read-only directory are still
+written in place.
+
+**Cost.** An fsync, and room for both files.
+
+**Test.** `test_a_failed_export_keeps_the_previous_files`.

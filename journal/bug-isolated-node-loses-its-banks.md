@@ -5,6 +5,9 @@
 **Cause.** Alone, it planned banks that it could not fetch. Those failures marked it as unable to
 load, so after its return every plan omitted it for longer than a handover.
 
+On a real cluster, release 0.4.0 withdrew all 3 banks of that node from 15 to 25 s after its return,
+and showed `node_replica_stuck`. With the fix it kept them. Each was run once.
+
 **Fix.** A failed load counts only if a node of the storage group is live, or if the node holds an
 older version of that bank.
 

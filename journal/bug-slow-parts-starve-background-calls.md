@@ -10,6 +10,10 @@ background call waited for a whole slow search.
 lower rank and less than half its length. Such searches nest at most 4 deep, so the worker's stack
 keeps room for live parts. Reads do not nest, and have no such limit.
 
+**Failed attempt.** The first limit counted all searches on the stack, and the tester's script still
+failed. A sole station's slow parts start as ordinary ones, and had filled that many levels.
+
 **Cost.** None for ordinary parts.
 
-**Test.** `test_slow_searches_yield_to_background_jobs_of_another_credential`.
+**Test.** `test_slow_searches_yield_to_background_jobs_of_another_credential`,
+`test_background_job_overtakes_a_deep_stack_of_slow_parts`.

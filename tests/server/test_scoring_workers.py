@@ -14,6 +14,7 @@ from refbank.search import ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
+from refbank.testing.waiting import wait_until
 
 PARTS = np.random.default_rng(0).random((8, 800, 16), np.float32)
 ENDLESS = PARTS[0] + 1000  # The fixture `node` searches it until it is cancelled.
@@ -218,3 +219,17 @@ def test_delayed_search_yields_between_its_reads_of_rows(node, monkeypatch):
     while node.outcomes.get()[0] is not slow:
         pass
     assert search_counts[4:6] == [1, 2]
+
+
+def test_background_job_overtakes_a_deep_stack_of_slow_parts(node, monkeypatch):
+    monkeypatch.setattr(fair_queue, "_BACKGROUND_DELAY_SECONDS", 0.01)
+    search_indexes(node.indexes, PARTS[0])  # Compiling must not count as a part's usual time.
+    node.start(1)
+    node.submit_job("healthy", PARTS[0])
+    node.check_next_outcome()
+    for index in range(6):
+        node.submit_job(f"faulty-{index}", ENDLESS)
+    wait_until(lambda: len(node.batch_sizes) == 7)
+    job = node.submit_job("healthy", PARTS[1], "background")
+    wait_until(lambda: not node.outcomes.empty())
+    assert node.check_next_outcome() is job

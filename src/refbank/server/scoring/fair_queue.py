@@ -34,7 +34,7 @@ _READ_SECONDS = 0.0005  # about what receiving a part takes
 _DOUBLING_DELAY_SECONDS = 2.0  # for each doubling of an excess
 _BACKGROUND_DELAY_SECONDS = 4.0
 _DELAYED_SHARE = 0.1  # of one worker: the most that a delayed search keeps on an overloaded node
-_MAX_DELAYED_DEPTH = 4  # of searches on one worker's stack; the rest of it is for ordinary jobs
+_MAX_DELAYED_DEPTH = 4  # The rest of a worker's stack is for jobs that start as ordinary ones.
 _RANKING_INTERVAL_SECONDS = 0.25
 _ACCOUNT_LIFETIME_SECONDS = 60.0
 
@@ -341,10 +341,11 @@ class FairQueue(Generic[J]):
             return batch, False
         return (self._start_batch(self.waiting[0], idle_count), True) if self.waiting else None
 
-    def claim_urgent_work(self, batch: Batch[J], depth: int = 1) -> Batch[J] | None:
-        """Return the jobs that the worker of `batch`, with `depth` open searches, runs first.
+    def claim_urgent_work(self, batch: Batch[J], delayed_depth: int = 0) -> Batch[J] | None:
+        """Return the jobs that the worker of `batch` runs first.
 
         Those are ordinary jobs. A slow search also yields to another account's shorter delayed job.
+        The worker's stack already has `delayed_depth` such jobs.
         """
         if (own := batch.jobs[0]).is_delayed:
             own_seconds = max(own.estimated_seconds, own.used_seconds)
@@ -354,7 +355,7 @@ class FairQueue(Generic[J]):
                 if not job.is_delayed or (
                     job.account is not own.account
                     and own_seconds > max(own.allowed_seconds, 2 * job.estimated_seconds)
-                    and (depth < _MAX_DELAYED_DEPTH or job.patch_count == 0)
+                    and (delayed_depth < _MAX_DELAYED_DEPTH or job.patch_count == 0)
                 ):
                     batch.worker_count -= 1  # until the worker returns
                     return self._start_batch(job, 0)

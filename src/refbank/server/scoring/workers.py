@@ -52,6 +52,7 @@ class _Search:
 
 class _WorkerState(threading.local):
     depth = 0
+    delayed_depth = 0  # the nested jobs that were delayed when they started
     counted_seconds = 0.0  # the thread's time up to which everything is charged
     busy_since = 0.0  # without a batch having been charged for it
 
@@ -204,10 +205,15 @@ class ScoringWorkers:
     def _run_urgent_jobs(self, batch: Batch[Job]) -> None:
         while batch.jobs[0].is_delayed and self._state.depth < _MAX_DEPTH and not self._is_stopped:
             with self._lock:
-                if (urgent := self._queue.claim_urgent_work(batch, self._state.depth)) is None:
+                depth = self._state.delayed_depth
+                if (urgent := self._queue.claim_urgent_work(batch, depth)) is None:
                     return
+                self._state.delayed_depth += urgent.jobs[0].is_delayed
                 self._wake_worker()
-            self._run_batch(urgent)
+            try:
+                self._run_batch(urgent)
+            finally:
+                self._state.delayed_depth = depth
             with self._lock:
                 batch.worker_count += 1
 

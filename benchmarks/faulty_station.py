@@ -86,7 +86,7 @@ def run_trials(client, directory, workload_name, bank_name, options):
         version = None
         for index, (fault, skip_review) in enumerate(trials):
             if version != (version := client.get_manifest(name).version):
-                station.calibrate_threshold(calibration_parts, 0.05)
+                station.calibrate_threshold(calibration_parts, 0.05, allow_young_bank=True)
                 before = measure_errors(station, *test_parts)
 
             def create_faulty_rows(image_count, fault=fault):

@@ -122,7 +122,9 @@ def run_station(options):
         station.wait_until_ready(timeout_seconds=1800)
         if is_first := station.get_state().calibration is None:
             normal_parts = [mixture.sample_image(options.index, 2 * 10**6 + i) for i in range(20)]
-            station.calibrate_threshold(normal_parts, false_reject_rate=0.05, timeout_seconds=600)
+            station.calibrate_threshold(
+                normal_parts, false_reject_rate=0.05, allow_young_bank=True, timeout_seconds=600
+            )
         outcome = station.inspect_part(parts[0]).outcome
         seconds = time.time() - opened_at
         write_record(

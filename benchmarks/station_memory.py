@@ -42,7 +42,8 @@ def run_benchmark(client, station, mixture, options):
         client.wait_until_published(
             client.submit_contribution("part", np.concatenate(vectors), station_id="x", sequence=1)
         )
-        station.calibrate_threshold(mixture.sample_image(0, 10**5 + i) for i in range(99))
+        parts = (mixture.sample_image(0, 10**5 + i) for i in range(99))
+        station.calibrate_threshold(parts, allow_young_bank=True)
         countdown = iter(range(40, -1, -1))
         report["idle_inspections"] = measure_inspections(
             station, part, lambda seconds: time.sleep(seconds) or next(countdown) == 0

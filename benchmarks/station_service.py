@@ -117,10 +117,10 @@ def run_benchmark(directory, cluster, options):
             service.send_request("GET", "/v1/ready?timeout_seconds=600")
             station.wait_until_ready(600)
             started_at = time.perf_counter()
-            station.calibrate_threshold(normal_parts)
+            station.calibrate_threshold(normal_parts, allow_young_bank=True)
             direct_seconds, body = time.perf_counter() - started_at, encode_npy(normal_parts)
             started_at = time.perf_counter()
-            service.send_request("POST", "/v1/calibrate", body)
+            service.send_request("POST", "/v1/calibrate?allow_young_bank=true", body)
             served_seconds = time.perf_counter() - started_at
             print(f"calibration: {direct_seconds:.2f} s direct, {served_seconds:.2f} s served")
             for query in ("", f"shape={PATCH_COUNT},{DIMENSION}", "include_distances=true"):

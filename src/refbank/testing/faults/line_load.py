@@ -134,7 +134,9 @@ def run_line(config: LineConfig) -> None:
             parts = list(select_held_out_parts(normal_patches))
             # Repeated patches keep the score, and let the largest inspected parts pass.
             parts[0] = np.resize(parts[0], (max(_PATCH_COUNTS), COLOCATED.dimension))
-            station.calibrate_threshold(parts, FALSE_REJECT_RATE, exclude_outliers=False)
+            station.calibrate_threshold(
+                parts, FALSE_REJECT_RATE, exclude_outliers=False, allow_young_bank=True
+            )
         except (RefbankError, OSError) as error:
             logger.warning("the calibration failed: %r", error)
             time.sleep(1.0)

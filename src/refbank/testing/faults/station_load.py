@@ -108,7 +108,9 @@ class StationLoad:
         self._station.sync_contributions(timeout_seconds=CALL_TIMEOUT_SECONDS)
         if self._station.get_state().calibration is None:
             parts = [sample_batch(rng, _PART_ROW_COUNT) for _ in range(_CALIBRATION_PART_COUNT)]
-            self._station.calibrate_threshold(parts, 0.1, timeout_seconds=CALL_TIMEOUT_SECONDS)
+            self._station.calibrate_threshold(
+                parts, 0.1, allow_young_bank=True, timeout_seconds=CALL_TIMEOUT_SECONDS
+            )
 
     def sync_suspect_station(self, rng: np.random.Generator) -> None:
         """Sync a station whose sequences are often taken, and whose uploads get retracted."""

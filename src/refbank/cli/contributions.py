@@ -282,10 +282,8 @@ def withdraw_approval(
             subject += f" (part {approval.part_id!r})" if approval.part_id else ""
         if not yes:
             confirm_action(f"withdraw the {subject}")
-        result = client.withdraw_rows(
-            part_type, found.contributions, reason=reason, approval=approval
-        )
-        records = [client.get_contribution(part_type, key) for key in result.contribution_ids]
+        contribution_ids = client.withdraw_approval(part_type, vector_id, reason=reason)
+        records = [client.get_contribution(part_type, key) for key in contribution_ids]
         if wait:
             records = _wait_until_retracted(client, records)
     if approval is None:

@@ -75,12 +75,18 @@ class WithdrawalCalls(LedgerCalls):
         `wait_until_retracted` accepts each. If the upload did not name its batches, only this row
         is withdrawn, and a Station withdraws the rest in its next sync.
         """
-        found = await self.find_approval(part_type, vector_id, timeout_seconds=timeout_seconds)
-        result = await self.withdraw_rows(
-            part_type,
-            found.contributions,
-            reason=reason,
-            approval=found.approval,
-            timeout_seconds=timeout_seconds,
-        )
-        return result.contribution_ids
+        contribution_ids: list[str] = []
+        named_ids: set[str] = set()
+        # The second round finds uploads from during the first. The cluster handles later ones.
+        for _ in range(2):
+            found = await self.find_approval(part_type, vector_id, timeout_seconds=timeout_seconds)
+            result = await self.withdraw_rows(
+                part_type,
+                [item for item in found.contributions if item.contribution_id not in named_ids],
+                reason=reason,
+                approval=found.approval,
+                timeout_seconds=timeout_seconds,
+            )
+            named_ids.update(item.contribution_id for item in found.contributions)
+            contribution_ids += result.contribution_ids
+        return contribution_ids

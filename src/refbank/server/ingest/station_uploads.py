@@ -20,6 +20,7 @@ from refbank.server.cluster import keys
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
+from refbank.server.ledger.withdrawn_approvals import decode_withdrawn_approvals
 from refbank.vectors import Vectors
 
 # A reservation names the only contribution that may use its sequence, and this is no valid ID.
@@ -56,11 +57,7 @@ class StationUploads:
         return StationReviews(
             uploads=uploads,
             max_reserved_sequence=max(reservations, default=0),
-            withdrawn_approvals=[
-                msgspec.json.decode(record.value, type=Approval)
-                for key, record in result.records.items()
-                if key.startswith(approvals_prefix)
-            ],
+            withdrawn_approvals=decode_withdrawn_approvals(result.records, approvals_prefix),
             unmatched_retraction_ids=[item.contribution_id for item in unmatched],
         )
 
@@ -79,25 +76,34 @@ class StationUploads:
         ]
 
     async def _add_record(
-        self, prefix: str, name: str, value: bytes, may_delete: Callable[[bytes], bool]
+        self,
+        station_id: str,
+        prefix: str,
+        name: str,
+        value: bytes,
+        may_delete: Callable[[bytes], bool],
     ) -> None:
         """Write the key unless it exists, and delete the oldest beyond _MAX_RECORD_COUNT."""
         key = prefix + name
+        quota_key = keys.format_quota_key(self._name, station_id)  # Running uploads decide again.
         while key not in (records := (await self._coordinator.transact(reads=[prefix])).records):
             old = sorted((r.revision, k) for k, r in records.items() if may_delete(r.value))
             await self._coordinator.transact(
                 conditions={key: 0},
-                puts={key: value},
+                puts={key: value, quota_key: b"1"},
                 deletes=[k for _, k in old[:-_MAX_RECORD_COUNT][:_UPLOADS_PER_READ]],
             )
 
     async def cancel_sequence(self, station_id: str, sequence: int) -> None:
         """Reserve `sequence`. Acknowledgements and holds are conditional on that key."""
         prefix = self._format_reservation_prefix(station_id)
-        await self._add_record(prefix, str(sequence), _CANCELLED, lambda value: value == _CANCELLED)
+        await self._add_record(
+            station_id, prefix, str(sequence), _CANCELLED, lambda value: value == _CANCELLED
+        )
 
     async def record_withdrawn_approval(self, station_id: str, approval: Approval) -> None:
         await self._add_record(
+            station_id,
             keys.format_withdrawn_approvals_prefix(self._name, station_id),
             f"{approval.batch_id}-{approval.approved_at}",
             msgspec.json.encode(msgspec.structs.replace(approval, part_id=None)),

@@ -26,6 +26,7 @@ from refbank.protocol.withdrawals import (
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.tail import Tail, format_entry_keys
 from refbank.storage.blobs import MissingBlobError
@@ -44,6 +45,7 @@ class _Plan:
         self.appended: list[Withdrawal] = []
         self.recorded: list[Withdrawal] = []  # by an earlier call, which may have crashed
         self.deferred: dict[str, bytes] = {}
+        self.station_ids: set[str] = set()  # whose rows it withdraws
         self.result = WithdrawalResult(contribution_ids=[], held_ids=[])
 
 
@@ -179,6 +181,7 @@ class Withdrawals:
             reason=request.reason,
             withdrawn_at=time.time(),
         )
+        plan.station_ids.add(station_id)
         if record is None:
             self._defer_withdrawal(plan, snapshot, withdrawal)
             return
@@ -229,7 +232,12 @@ class Withdrawals:
             if await self._write_plan(snapshot, plan):
                 if entries := [*plan.appended, *plan.recorded]:
                     await self._archive.replicate_entries(entries)
-                return plan.result
+                break
+        if request.approval is not None and request.approval.approved_at is not None:
+            uploads = StationUploads(self._archive, self._ingest)
+            for station_id in plan.station_ids:
+                await uploads.record_withdrawn_approval(station_id, request.approval)
+        return plan.result
 
     def _list_prefixes(self) -> list[str]:
         return [

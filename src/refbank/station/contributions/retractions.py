@@ -13,7 +13,7 @@ from refbank.station.contributions.ledger_reader import StationLedger
 from refbank.station.contributions.lost_entries import rebuild_entry
 from refbank.station.contributions.outbox import Outbox, OutboxEntry, compute_fingerprints
 from refbank.station.contributions.quarantine import Neighborhood, Quarantine, measure_novelties
-from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.reference_set import PatchState, ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES
 from refbank.station.contributions.untracked_contributions import (
     ForeignContribution,
@@ -135,6 +135,26 @@ class Retractions:
             if np.isin(compute_fingerprints(patches), fingerprints).any()
         }
 
+    def _quarantine_copies(self, batch_ids: Collection[int]) -> None:
+        """The cluster deletes rejected rows, so their batches' uncovered patches stand in."""
+        threshold = self._database.read_properties().filter_threshold
+        group: list[Vectors] = []
+
+        def quarantine_group() -> None:
+            vectors = np.concatenate(group)
+            novelties = measure_novelties(self._bank, vectors, None)
+            self._quarantine.quarantine_neighbors(Neighborhood(vectors, novelties, 0.0))
+            group.clear()
+
+        for segment, patches in self._reference_set.read_all_patches(batch_ids):
+            is_unsent = segment.coverage["state"] != PatchState.SENT
+            if len(rows := patches[is_unsent & (segment.coverage["distance"] > threshold)]):
+                group.append(rows)
+            if sum(item.nbytes for item in group) >= POOL_BYTES:
+                quarantine_group()
+        if group:
+            quarantine_group()
+
     def _quarantine_foreign(self, contribution: ForeignContribution) -> None:
         """An old disk lacks the entry, but may hold the batches behind it."""
         reference_set, record = self._reference_set, self._ledger.records.get(contribution.digest)
@@ -151,6 +171,7 @@ class Retractions:
         if (upload := self._ledger.reviews.get(contribution.digest)) is not None:
             last_batch_id = contribution.last_batch_id
             batch_ids.update(self._foreign.find_reviewed_batches(upload.review, last_batch_id))
+            self._quarantine_copies(batch_ids)
         elif contribution.has_unknown_origins:
             old_ids = {i for i in reference_set.list_batch_ids() if i <= contribution.last_batch_id}
             batch_ids |= old_ids if vectors is None else self._find_source_batches(vectors, old_ids)

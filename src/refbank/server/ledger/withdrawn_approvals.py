@@ -1,0 +1,64 @@
+"""A station's newest withdrawn approvals, whose rows may still arrive in an upload."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from refbank.errors import UnavailableError
+from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.origins import Approval
+from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, MAX_WITHDRAWN_ROW_COUNT
+from refbank.server.cluster import keys
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.ingest_decision import Upload
+from refbank.storage.metadata import Record, TransactionResult
+
+
+def decode_withdrawn_approvals(records: Mapping[str, Record], prefix: str) -> list[Approval]:
+    values = (record.value for key, record in records.items() if key.startswith(prefix))
+    return [msgspec.json.decode(value, type=Approval) for value in values]
+
+
+async def create_late_withdrawals(
+    coordinator: Coordinator,
+    snapshot: TransactionResult,
+    upload: Upload,
+    deferred: Sequence[Withdrawal],
+) -> list[Withdrawal]:
+    """Return the withdrawals, besides `deferred`, that must be appended together with `upload`.
+
+    Recording an approval writes the station's quota key, which the caller's transaction checks.
+    """
+    name, station_id = upload.part_type, upload.station_id
+    if upload.origins is None or keys.format_quota_key(name, station_id) not in snapshot.records:
+        return []
+    prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
+    records = (await coordinator.transact(reads=[prefix])).records
+    due = {(a.batch_id, a.approved_at) for a in decode_withdrawn_approvals(records, prefix)}
+    due -= {(w.approval.batch_id, w.approval.approved_at) for w in deferred if w.approval}
+    withdrawals = [
+        Withdrawal(
+            contribution_id=upload.contribution_id,
+            row_indices=tuple(sorted(item.row_indices)),
+            approval=item.approval,
+            withdrawn_by=station_id,
+            reason="its batch was withdrawn before this upload arrived",
+            withdrawn_at=time.time(),
+        )
+        for item in upload.origins.approvals
+        if item.row_indices
+        and item.approval.approved_at is not None
+        and (item.approval.batch_id, item.approval.approved_at) in due
+    ]
+    if (
+        len(withdrawals) + len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT
+        or sum(len(item.row_indices) for item in withdrawals) > MAX_WITHDRAWN_ROW_COUNT
+    ):
+        raise UnavailableError(
+            f"contribution_id={upload.contribution_id} has more withdrawn batches or rows than one "
+            "transaction can remove; its station must send the other rows without them"
+        )
+    return withdrawals

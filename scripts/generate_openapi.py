@@ -44,6 +44,14 @@ from refbank.server.node import Node
 
 OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/server/openapi.json"
 JSON_TYPE = "application/json"
+WAS_HELD_PARAMETER = {
+    "name": reviews.WAS_HELD_HEADER,
+    "in": "header",
+    "required": False,
+    "description": "The upload was held before. If the cluster has lost that review, it holds the "
+    "upload again.",
+    "schema": {"type": "boolean"},
+}
 BATCH_IDS_PARAMETER = {
     "name": reviews.BATCH_IDS_HEADER,
     "in": "header",
@@ -446,7 +454,7 @@ class DocumentBuilder:
         success = {"description": "Success.", "content": self.create_content(operation.response)}
         parameters = self.create_parameters(endpoint.path, operation.query)
         if name == "submit_contribution":
-            parameters.append(BATCH_IDS_PARAMETER)
+            parameters += [BATCH_IDS_PARAMETER, WAS_HELD_PARAMETER]
         if name == "score_bank":
             parameters += SCHEDULING_HEADERS
             success["headers"] = {

@@ -84,7 +84,7 @@ class GroupNode:
         self.ingest = Ingest(
             self.archive,
             self._backlog,
-            Screens(),
+            Screens(AsyncMock(side_effect=UnavailableError("no replica"))),
             ReceiptSigner(lambda: SigningKey("secret")),
         )
         self.after_merge = AsyncMock()

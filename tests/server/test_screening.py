@@ -5,6 +5,7 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import numpy as np
 import pytest
 
 from refbank.errors import HeldForReviewError
@@ -44,6 +45,23 @@ def test_unpublished_rows_are_a_reference_and_approval_extends_to_later_uploads(
     upload_rows("bright", 500, 20)
     with pytest.raises(HeldForReviewError):
         upload_rows("other", 500, 20)
+
+
+def test_blank_uploads_pass_after_the_approval_of_one(admin_client, empty_part_type, upload_rows):
+    def upload_zeros(station_id, row_count):
+        zeros = np.zeros((row_count, 16), np.float32)
+        admin_client.submit_contribution(
+            empty_part_type, zeros, station_id=station_id, sequence=row_count
+        )
+
+    upload_rows("first", 500)
+    upload_rows("padded", 500, skip_review=True)
+    with pytest.raises(HeldForReviewError, match="near zero") as info:
+        upload_zeros("padded", 200)
+    admin_client.approve_contribution(empty_part_type, info.value.contribution_id)
+    upload_zeros("padded", 300)
+    with pytest.raises(HeldForReviewError, match="near zero"):
+        upload_zeros("other", 300)
 
 
 def test_retracted_rows_are_no_reference(admin_client, empty_part_type, upload_rows):
@@ -106,7 +124,7 @@ async def test_a_long_history_is_sampled_and_its_reference_reused_until_a_retrac
     nodes, create_rows, monkeypatch
 ):
     monkeypatch.setattr(screening, "_NEWEST_COUNT", 1)
-    node, screen, receipts = nodes[0], screening.Screen(nodes[0].archive), []
+    node, screen, receipts = nodes[0], nodes[0].ingest._screens.get_screen(nodes[0].archive), []
 
     async def publish_rows(row_count):
         query = ContributionQuery(station_id="s", sequence=len(receipts), skip_review=True)

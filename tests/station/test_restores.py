@@ -353,3 +353,22 @@ def test_a_running_replica_is_refused_by_one_endpoint_with_its_keys(clientless_l
             cluster.start_node(0)
             line.wait_until(lambda: station.inspect_part(part, timeout_seconds=1).outcome != "pass")
             line.wait_until(lambda: old_id in (station.inspect_part(part).reason or ""))
+
+
+def test_a_rejected_upload_is_held_again_after_a_restore(clientless_line, clusters):
+    """The restored cluster has neither the rejection nor the retraction that caused the hold."""
+    line = clientless_line
+    defect = line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "early")
+    line.retract_contribution(*clusters.sync_station("s2", defect))
+    with clusters.open_station() as station:
+        station.add_approved_patches(defect)
+        assert station.sync_contributions() == []
+    (held,) = line.client.list_held_contributions(line.part_type)
+    line.client.reject_contribution(line.part_type, held.contribution_id, reason="a defect")
+    clusters.restore_backup("early")
+    with clusters.open_station() as station:
+        assert station.sync_contributions() == []
+    (resent,) = line.client.list_held_contributions(line.part_type)
+    assert resent.contribution_id == held.contribution_id
+    assert "may have been rejected" in resent.reason

@@ -14,6 +14,7 @@ from refbank.protocol.origins import Approval
 
 BATCH_IDS_HEADER = "Refbank-Batch-Ids"  # A header, since older nodes refuse unknown parameters.
 MAX_BATCH_ID_COUNT = 256
+WAS_HELD_HEADER = "Refbank-Was-Held"
 # Accepted uploads of a station count as recent from this long before one of its uploads was held.
 RECENT_UPLOAD_SECONDS = 86_400.0
 

@@ -166,7 +166,8 @@ class Node:
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )
-        self._screens, self.receipt_signer = Screens(), ReceiptSigner(self.keyring.get_signing_key)
+        self._screens = Screens(self.scoring.score_bank)
+        self.receipt_signer = ReceiptSigner(self.keyring.get_signing_key)
         self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)

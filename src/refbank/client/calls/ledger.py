@@ -39,7 +39,7 @@ from refbank.protocol.messages import (
 from refbank.protocol.npy import encode_array
 from refbank.protocol.origins import MAX_ORIGINS_BYTES, Origins
 from refbank.protocol.part_type_ids import encode_part_type_id
-from refbank.protocol.reviews import BATCH_IDS_HEADER, format_batch_ids
+from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER, format_batch_ids
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import convert_to_array, convert_to_rows
 
@@ -103,6 +103,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         part_type_id: str | None = None,
         skip_review: bool = False,
         receipt_signature: str | None = None,
+        was_held: bool = False,
         restart_timeout_on_progress: bool = False,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
@@ -115,7 +116,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         Raises HeldForReviewError if screening finds the vectors suspicious or the station has a
         held upload, and ContributionRejectedError if an administrator has rejected them. Screening
         is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
-        signature of an earlier receipt for the same vectors.
+        signature of an earlier receipt for the same vectors. With `was_held`, an upload whose
+        review the cluster has lost is held again.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         With `restart_timeout_on_progress`, a slow upload times out only once it stops advancing.
         """
@@ -134,6 +136,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         trailer = b"" if origins is None else msgspec.json.encode(origins)
         if len(trailer) > min(MAX_ORIGINS_BYTES, MAX_CONTRIBUTION_BYTES - rows.nbytes):
             trailer = b""
+        headers = {BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else {}
+        headers |= {WAS_HELD_HEADER: "true"} if was_held else {}
 
         async def send_request(sent_id: str, trailer: bytes) -> Receipt:
             return await self._request_ledger(
@@ -146,7 +150,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 | {"part_type_id": encode_part_type_id(part_type, sent_id)}
                 | {"skip_review": "true" if skip_review else None}
                 | {"origins_bytes": len(trailer) or None},
-                headers={BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else None,
+                headers=headers or None,
                 # With the shape of `vectors`, which an error then quotes.
                 chunks=[*encode_array(rows.reshape(values.shape)), *filter(None, [trailer])],
                 admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),

@@ -26,7 +26,7 @@ from refbank.protocol.messages import BulkRetractionRequest, RetractionRequest
 from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
 from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
-from refbank.protocol.reviews import BATCH_IDS_HEADER, parse_batch_ids
+from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER, parse_batch_ids
 from refbank.scoring.scorer import check_extractor
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
@@ -132,8 +132,9 @@ class ContributionApi:
         origins = None
         if query.origins_bytes and await self._node.feature_level.has_upgraded_members():
             origins = await asyncio.to_thread(decode_origins, body[array_bytes:], len(vectors))
+        was_held = request.headers.get(WAS_HELD_HEADER) == "true"
         try:
-            receipt = await ingest.submit_contribution(query, vectors, batch_ids, origins)
+            receipt = await ingest.submit_contribution(query, vectors, batch_ids, origins, was_held)
             return create_json_response(receipt)
         except ReviewError:
             upload_key = (credential.credential_id, archive.name, len(vectors))

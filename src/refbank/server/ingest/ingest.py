@@ -284,6 +284,7 @@ class Ingest:
         vectors: Vectors,
         batch_ids: tuple[int, ...] = (),
         origins: Origins | None = None,
+        was_held: bool = False,
     ) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
         digest = await asyncio.to_thread(compute_vectors_digest, vectors)
@@ -305,6 +306,7 @@ class Ingest:
             origins=origins,
             is_approved=query.skip_review,
             signature=signature,
+            was_held=was_held,
         )
         return await self.ingest_upload(upload, vectors)
 

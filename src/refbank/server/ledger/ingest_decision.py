@@ -45,6 +45,7 @@ class Upload:
     origins: Origins | None = None
     is_approved: bool = False  # by an administrator
     signature: str | None = None  # verified, from its receipt before a restore
+    was_held: bool = False  # by a cluster that has lost its review, as its station says
 
     @property
     def is_exempt(self) -> bool:

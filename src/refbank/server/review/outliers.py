@@ -237,6 +237,9 @@ class Reference:
             is_preliminary,
         )
 
+    def find_blank_rows(self, rows: Vectors) -> NDArray[np.bool_]:
+        return _compute_norms(rows) < self.blank_norm
+
     def find_outliers(self, probes: Vectors, neighbors: Vectors, margin: float) -> Outliers:
         """Accepted `neighbors` count as reference rows. `margin` >= 1 raises the limits.
 
@@ -265,7 +268,7 @@ class Reference:
             mode_sizes.append(np.count_nonzero(is_covered))
         return Outliers(
             is_outlier,
-            _compute_norms(probes) < self.blank_norm,
+            self.find_blank_rows(probes),
             measures.distance / usual.distance,
             np.array(mode_sizes, np.int64),
         )

@@ -1,7 +1,6 @@
 """Screens one part type's uploads against its accepted rows, before they are acknowledged.
 
-It reads a sample of this node's own contribution blobs, so it needs no index and no scoring node,
-and its cost does not depend on the data.
+It reads a sample of this node's own contribution blobs, so it works without a scoring node.
 """
 
 from __future__ import annotations
@@ -14,14 +13,12 @@ import msgspec
 import numpy as np
 
 from refbank.banks.contributions import ContributionTable
-from refbank.banks.history import compute_id_key
-from refbank.banks.vector_reader import VectorReader
-from refbank.protocol.ledger import LedgerEntry
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Tail
+from refbank.server.review.copy_screen import CopyScreen, ScoreBank
+from refbank.server.review.ledger_view import LedgerView, count_vectors, read_tail
 from refbank.server.review.outliers import Reference
 from refbank.server.review.screening_rule import (
     AcceptedRows,
@@ -43,7 +40,7 @@ def sample_single_rows(table: ContributionTable, count: int) -> ContributionTabl
     """Return entries of one row each, for `count` evenly spaced rows of the gapless `table`."""
     if len(table) == 0:
         return table
-    vector_count = _count_vectors(table)
+    vector_count = count_vectors(table)
     vector_ids = np.unique(((np.arange(count) + 0.5) * (vector_count / count)).astype(np.int64))
     sample: ContributionTable = table[
         table["first_vector_id"].searchsorted(vector_ids, "right") - 1
@@ -52,91 +49,61 @@ def sample_single_rows(table: ContributionTable, count: int) -> ContributionTabl
     return sample
 
 
-def _count_vectors(table: ContributionTable) -> int:
-    return int(table[-1]["first_vector_id"] + table[-1]["row_count"]) if len(table) else 0
-
-
-def _exclude_retracted(rows: ContributionTable, tail: Tail) -> ContributionTable:
-    keys = np.array([compute_id_key(item.contribution_id) for item in tail.retractions], "S16")
-    live: ContributionTable = rows[
-        (rows["retracted_version"] == 0) & ~np.isin(rows["id_key"], keys)
-    ]
-    return live
-
-
 @dataclass(frozen=True)
 class _Snapshot:
     head: tuple[int, str] | None
     tail: Tail
     removal_state: tuple[int, int]  # the history's `retracted_version` and `discard_count`
-    committed: ContributionTable
-    added: ContributionTable  # by `tail`
-    station_indices: dict[str, int]
+    view: LedgerView
     accepted: AcceptedRows
     reference: Reference | None
 
 
 class Screen:
-    def __init__(self, archive: Archive) -> None:
+    def __init__(self, archive: Archive, score_bank: ScoreBank) -> None:
+        self._copy_screen = CopyScreen(archive, score_bank)
         self._archive, self._name, self._store = archive, archive.name, archive.store
         self._coordinator, self._fetcher = archive.coordinator, archive.fetcher
         self._snapshot: _Snapshot | None = None
         self._snapshot_lock = asyncio.Lock()
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
-        history, part_type = self._store.history, self._archive.part_type
-        head, removal_state, table = (
-            history.get_head(),
-            self._get_removal_state(),
-            history.get_table(),
-        )
-        entries, vector_id = [], _count_vectors(table)
-        for contribution in tail.contributions:
-            entries.append(LedgerEntry(contribution=contribution, first_vector_id=vector_id))
-            vector_id += contribution.receipt.row_count
-        known_ids = history.list_station_ids()
-        added, new_ids = history.create_extension(entries, 0)
-        reader = VectorReader(self._store.blobs, table, part_type.dimension, extension=added)
+        head, removal_state = self._store.history.get_head(), self._get_removal_state()
+        view = LedgerView(self._archive, tail)
+        table, added = view.committed, view.added
         older, newest = table[:-_NEWEST_COUNT], np.concatenate([table[-_NEWEST_COUNT:], added])
         sample = sample_single_rows(older, _OLDER_ROW_COUNT)
-        live_sample = _exclude_retracted(sample, tail)
-        withdrawn_ids = history.list_withdrawn_ids(history.retracted_version)
-        contribution_ids = [item.contribution_id for item in tail.withdrawals]
-        owners = history.find_draft_indices(contribution_ids, len(table), added)
-        for owner, item in zip(owners, tail.withdrawals, strict=True):
-            row = table[owner] if owner < len(table) else added[owner - len(table)]
-            withdrawn_ids += (row["first_vector_id"] + np.array(item.row_indices)).tolist()
+        live_sample = view.exclude_retracted(sample)
         accepted = AcceptedRows(
-            _exclude_retracted(newest, tail),
-            reader.read_vectors,
-            part_type.capacity,
+            view.exclude_retracted(newest),
+            view.reader.read_vectors,
+            self._archive.part_type.capacity,
             live_sample,
-            _count_vectors(older) * len(live_sample) // max(len(sample), 1),
-            withdrawn_ids,
+            count_vectors(older) * len(live_sample) // max(len(sample), 1),
+            view.withdrawn_ids,
         )
-        indices = {station_id: index for index, station_id in enumerate(known_ids + new_ids)}
         reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None
         if len(older):  # The node's allocator would keep the memory of this work for good.
             release_free_memory()
-        return _Snapshot(head, tail, removal_state, table, added, indices, accepted, reference)
+        return _Snapshot(head, tail, removal_state, view, accepted, reference)
 
     def _get_removal_state(self) -> tuple[int, int]:
         return self._store.history.retracted_version, self._store.history.discard_count
 
     def _is_recent(self, snapshot: _Snapshot) -> bool:
         """More accepted rows would hardly change its reference, and none has been removed."""
-        vector_count = _count_vectors(self._store.history.get_table())
+        vector_count = count_vectors(self._store.history.get_table())
         return (
             snapshot.removal_state == self._get_removal_state()
-            and vector_count <= _MAX_REUSE_GROWTH * _count_vectors(snapshot.committed)
+            and vector_count <= _MAX_REUSE_GROWTH * count_vectors(snapshot.view.committed)
         )
 
     def _sample_station(self, snapshot: _Snapshot, station_id: str) -> Vectors:
         _, indices = self._store.history.find_station_indices(station_id)
-        indices = indices[: indices.searchsorted(len(snapshot.committed))][-_NEWEST_COUNT:]
-        table = np.concatenate([snapshot.committed[indices], snapshot.added])
-        own = dataclasses.replace(snapshot.accepted, table=_exclude_retracted(table, snapshot.tail))
-        return own.sample_station(snapshot.station_indices[station_id])
+        indices = indices[: indices.searchsorted(len(snapshot.view.committed))][-_NEWEST_COUNT:]
+        table = np.concatenate([snapshot.view.committed[indices], snapshot.view.added])
+        own = dataclasses.replace(snapshot.accepted, table=snapshot.view.exclude_retracted(table))
+        return own.sample_station(snapshot.view.station_indices[station_id])
 
     async def _update_snapshot(self, *, with_tail: bool) -> _Snapshot:
         """Return a recent snapshot, or `with_tail` one of the current head and tail."""
@@ -144,10 +111,7 @@ class Screen:
             snapshot, get_head = self._snapshot, self._store.history.get_head
             if snapshot and snapshot.reference and not with_tail and self._is_recent(snapshot):
                 return snapshot
-            reads = [keys.HEADS + self._name, keys.format_entry_prefix(self._name)]
-            result = await self._coordinator.transact(reads=reads)
-            await self._archive.catch_up(decode_head(result.records, self._name))
-            tail = Tail.decode(result.records, self._name)
+            tail = await read_tail(self._archive)
             if snapshot is None or (snapshot.head, snapshot.tail) != (get_head(), tail):
                 snapshot = await self._fetcher.read_locally(self._create_snapshot, tail)
                 self._snapshot = snapshot
@@ -161,7 +125,7 @@ class Screen:
             snapshot, own_rows = await self._update_snapshot(with_tail=is_thorough), vectors[:0]
             if snapshot.reference is None:
                 return None
-            if is_thorough and station_id in snapshot.station_indices:
+            if is_thorough and station_id in snapshot.view.station_indices:
                 own_rows = await self._fetcher.read_locally(
                     self._sample_station, snapshot, station_id
                 )
@@ -174,6 +138,10 @@ class Screen:
 
     async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
         """Return the reason to hold the upload, or add its cost to the station's ScreeningState."""
+        if upload.was_held:
+            return "it was held before a restore or a recovery, and may have been rejected"
+        if reason := await self._copy_screen.find_hold_reason(upload, vectors):
+            return reason
         key = keys.format_screening_key(self._name, station_id := upload.station_id)
         stored, result = await self._coordinator.transact(reads=[key]), None
         while True:
@@ -204,12 +172,13 @@ class Screen:
 class Screens:
     """A node's Screens, each of which is dropped `_CACHE_SECONDS` after its creation."""
 
-    def __init__(self) -> None:
+    def __init__(self, score_bank: ScoreBank) -> None:
+        self._score_bank = score_bank
         self._screens: dict[Archive, Screen] = {}
 
     def get_screen(self, archive: Archive) -> Screen:
         if archive not in self._screens:
-            self._screens[archive] = Screen(archive)
+            self._screens[archive] = Screen(archive, self._score_bank)
             asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._screens.pop, archive)
         return self._screens[archive]
 
@@ -224,7 +193,7 @@ def _describe_sole_station(snapshot: _Snapshot, station_id: str) -> str:
     """Nothing screens a part type's first contributor, so it may be the faulty one."""
     accepted = snapshot.accepted
     indices = np.union1d(accepted.table["station_index"], accepted.older_sample["station_index"])
-    station_ids = [name for name, index in snapshot.station_indices.items() if index == indices[0]]
-    if len(indices) > 1 or station_ids == [station_id]:
+    sole_id = snapshot.view.station_ids[indices[0]]
+    if len(indices) > 1 or sole_id == station_id:
         return ""
-    return f"; all accepted rows are from station {station_ids[0]}, so check that one too"
+    return f"; all accepted rows are from station {sole_id}, so check that one too"

@@ -9,7 +9,7 @@ of these constants, and of the alternative rules.
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
@@ -130,6 +130,9 @@ def assess_upload(
     reference: Reference, vectors: Vectors, own_rows: Vectors, state: ScreeningState
 ) -> Assessment:
     """`own_rows` are accepted rows of the same station. More of them never raise the cost."""
+    blank_count = reference.find_blank_rows(own_rows).sum()
+    if state.is_approved and blank_count > _TOLERATED_SHARE * len(own_rows):
+        reference = replace(reference, blank_norm=0.0)
     # The fewer stations there are, the less they show of how stations differ.
     margin = 1 + _MARGIN / reference.sample_count
     assessments = [_assess_against(reference, vectors, own_rows, margin)]

@@ -163,7 +163,7 @@ class Delivery:
         except NotFoundError:
             if entry.review_state == "held":  # A restore has lost it, so it is sent again.
                 entry.review_state = entry.review_reason = None
-                entry.withdrawn_batch_ids = []
+                entry.withdrawn_batch_ids, entry.was_held = [], True
                 self._outbox.write_entry(entry)
             return False
         except ReviewError as error:
@@ -263,6 +263,7 @@ class Delivery:
                     extractor_id=bank.extractor_id,
                     part_type_id=bank.part_type_id,
                     receipt_signature=entry.receipt_signature,
+                    was_held=entry.was_held and not entry.was_acknowledged,
                     restart_timeout_on_progress=True,
                     timeout_seconds=bank.timeout_seconds,
                 )

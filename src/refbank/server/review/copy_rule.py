@@ -1,0 +1,90 @@
+"""Decides how near a row must be to a removed row to count as its copy. No I/O.
+
+A removal includes normal rows too, which have neighbors in every upload. So only a row that is far
+from all live rows can be a copy. journal/bug-removed-defect-returns-through-a-copy.md has the error
+rates of these constants.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.server.review.outliers import select_evenly
+from refbank.vectors import Distances, Vectors
+
+_MIN_SAMPLE_COUNT, _PROBE_COUNT = 16, 512
+_BLOCK_SIZE = 2**21  # distances in memory at one time
+_MIN_OUTLIER_FACTOR = 1.5  # of the usual distance
+# Rows of a rare but normal cluster are farther apart than both of these radii.
+_USUAL_DISTANCE_SHARE, _MIN_NOVELTY_SHARE = 0.2, 0.05
+_MAX_NOVELTY_SHARE = 0.5  # if the live rows have no rare clusters
+_PAIR_MARGIN = 0.6  # keeps the closest isolated pair of live rows well outside of the radius
+VARIANT_ROW_COUNT = 32  # So many similar removed rows may be a normal variant of the part.
+
+
+def find_neighbors(
+    rows: Vectors, references: Vectors, rank: int = 1
+) -> tuple[Distances, NDArray[np.intp]]:
+    """Return the distance to each row's `rank`-th nearest reference, or infinity, and its index."""
+    distances, indices = np.full(len(rows), np.inf), np.zeros(len(rows), np.intp)
+    if len(references) < rank or len(rows) == 0:
+        return distances, indices
+    center = np.median(select_evenly(references, _PROBE_COUNT), axis=0).astype(np.float64)
+    centered = references - center
+    half_squares = np.einsum("ij,ij->i", centered, centered) / 2
+    step = max(_BLOCK_SIZE // max(centered.shape), 1)
+    for start in range(0, len(rows), step):
+        block = rows[part := slice(start, start + step)] - center
+        keys = half_squares - block @ centered.T
+        indices[part] = keys.argmin(1) if rank == 1 else keys.argpartition(rank - 1)[:, rank - 1]
+        distances[part] = np.linalg.norm(block - centered[indices[part]], axis=1)
+    return distances, indices
+
+
+@dataclass(frozen=True)
+class CopyRule:
+    """A row's *novelty* is its distance to the nearest live row."""
+
+    min_novelty: float = np.inf  # of an outlier
+    min_radius: float = 0.0
+    novelty_share: float = 0.0
+
+    @classmethod
+    def fit(cls, sample: Vectors) -> CopyRule:
+        """`sample` has live rows in ledger order. Without enough of them, no row is an outlier."""
+        sample = sample + 0.0  # -0.0 gets the bytes of 0.0
+        sample = sample[list({row.tobytes(): i for i, row in enumerate(sample)}.values())]
+        if len(sample) < _MIN_SAMPLE_COUNT:
+            return cls()
+        older, newer = np.array_split(sample, 2)
+        usual = float(np.median(find_neighbors(select_evenly(newer, _PROBE_COUNT), older)[0]))
+        # With few degrees of freedom, distances vary widely, and rows are near by chance.
+        probes = select_evenly(sample, _PROBE_COUNT)
+        fourth, eighth = (find_neighbors(probes, sample, rank)[0] for rank in (5, 9))
+        growth = min(float(np.median(eighth / np.where(fourth > 0, fourth, np.inf))), 2.0)
+        min_novelty = usual * max(growth**8 / 2, _MIN_OUTLIER_FACTOR)
+        first, second = (find_neighbors(sample, sample, rank)[0] for rank in (2, 3))
+        is_isolated = second > _MIN_OUTLIER_FACTOR * usual
+        pair_share = float(np.min(first[is_isolated] / second[is_isolated], initial=1.0))
+        return cls(
+            min_novelty,
+            _USUAL_DISTANCE_SHARE * usual,
+            min(_PAIR_MARGIN * pair_share**1.5, _MAX_NOVELTY_SHARE),
+        )
+
+    def compute_radii(
+        self, novelties: Distances, variant_distances: Distances | float = np.inf
+    ) -> Distances:
+        """Return each row's distance to a removed row below which it is a copy.
+
+        `variant_distances` are those to the VARIANT_ROW_COUNT-th nearest removed row.
+        """
+        novelties = np.where(np.isfinite(novelties), novelties, 0.0)
+        radii = np.maximum(
+            np.maximum(_MIN_NOVELTY_SHARE * novelties, self.min_radius),
+            self.novelty_share * np.minimum(novelties, variant_distances),
+        )
+        return np.where(novelties > self.min_novelty, radii, 0.0)

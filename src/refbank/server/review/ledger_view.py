@@ -1,0 +1,120 @@
+"""A part type's acknowledged rows, published or not, and which of them are removed."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.banks.contributions import ContributionTable
+from refbank.banks.history import compute_id_key
+from refbank.banks.vector_reader import VectorReader
+from refbank.protocol.ledger import LedgerEntry
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_head
+from refbank.server.ledger.tail import Tail
+from refbank.vectors import VectorIds, Vectors
+
+
+def count_vectors(table: ContributionTable) -> int:
+    return int(table[-1]["first_vector_id"] + table[-1]["row_count"]) if len(table) else 0
+
+
+async def read_tail(archive: Archive, prefixes: Sequence[str] = ()) -> Tail:
+    """Read the tail, or only its `prefixes`, and bring the history up to that instant's head."""
+    name = archive.name
+    reads = [keys.HEADS + name, *(prefixes or [keys.format_entry_prefix(name)])]
+    result = await archive.coordinator.transact(reads=reads)
+    await archive.catch_up(decode_head(result.records, name))
+    return Tail.decode(result.records, name)
+
+
+class LedgerView:
+    """The rows of `tail` get the vector IDs that follow the history's."""
+
+    def __init__(self, archive: Archive, tail: Tail) -> None:
+        history = archive.store.history
+        self.committed = table = history.get_table()
+        entries, self.vector_count = [], count_vectors(table)
+        for contribution in tail.contributions:
+            # A version that was committed since the read of `tail` already lists some.
+            if (
+                not 0
+                <= history.find_indices([contribution.receipt.contribution_id])[0]
+                < len(table)
+            ):
+                entry = LedgerEntry(contribution=contribution, first_vector_id=self.vector_count)
+                entries.append(entry)
+                self.vector_count += contribution.receipt.row_count
+        self.added, _ = history.create_extension(entries, 0)
+        self.station_ids = list(
+            dict.fromkeys(
+                history.list_station_ids() + [e.contribution.receipt.station_id for e in entries]
+            )
+        )
+        self.station_indices = {name: index for index, name in enumerate(self.station_ids)}
+        self.added["station_index"] = [
+            self.station_indices[entry.contribution.receipt.station_id] for entry in entries
+        ]
+        self.reader = VectorReader(
+            archive.store.blobs, table, archive.part_type.dimension, extension=self.added
+        )
+        self._retracted_keys = np.array(list(map(compute_id_key, tail.retracted_ids)), "S16")
+        self.withdrawn_ids = history.list_withdrawn_ids(history.retracted_version)
+        contribution_ids = [item.contribution_id for item in tail.withdrawals]
+        owners = history.find_draft_indices(contribution_ids, len(table), self.added)
+        for owner, item in zip(owners, tail.withdrawals, strict=True):
+            row = table[owner] if owner < len(table) else self.added[owner - len(table)]
+            self.withdrawn_ids += (row["first_vector_id"] + np.array(item.row_indices)).tolist()
+
+    def _is_retracted(self, rows: ContributionTable) -> NDArray[np.bool_]:
+        is_pending = np.isin(rows["id_key"], self._retracted_keys)
+        return np.asarray(is_pending | (rows["retracted_version"] > 0), np.bool_)
+
+    def exclude_retracted(self, rows: ContributionTable) -> ContributionTable:
+        return rows[~self._is_retracted(rows)]
+
+    def _find_owners(self, vector_ids: VectorIds) -> ContributionTable:
+        """Return the contribution of each of the ascending `vector_ids`."""
+        parts = np.split(vector_ids, [vector_ids.searchsorted(count_vectors(self.committed))])
+        return np.concatenate(
+            [
+                table[table["first_vector_id"].searchsorted(ids, "right") - 1]
+                for table, ids in zip((self.committed, self.added), parts, strict=True)
+            ]
+        )
+
+    def list_retracted(self, count: int) -> ContributionTable:
+        """Return the `count` contributions that were retracted last."""
+        rows = np.concatenate([t[self._is_retracted(t)] for t in (self.committed, self.added)])
+        versions = rows["retracted_version"]
+        newest: ContributionTable = rows[np.lexsort((versions, versions == 0))[-count:]]
+        return newest
+
+    def list_withdrawn(self, count: int) -> list[tuple[np.void, list[int]]]:
+        """Return the newest `count` contributions that have withdrawn rows, with their IDs."""
+        vector_ids = np.unique(np.array(self.withdrawn_ids, np.int64))
+        owners = self._find_owners(vector_ids := vector_ids[vector_ids < self.vector_count])
+        starts = np.flatnonzero(np.diff(owners["first_vector_id"], prepend=-1))[-count:]
+        groups = np.split(vector_ids, starts)[1:]
+        return [(row, ids.tolist()) for row, ids in zip(owners[starts], groups, strict=True)]
+
+    def sample_live_ids(self, count: int) -> VectorIds:
+        """Return the ascending IDs of up to `count` rows, drawn uniformly from the live ones."""
+        tables = (self.committed, self.added)
+        sizes = np.concatenate([t["row_count"] * ~self._is_retracted(t) for t in tables])
+        first_ids, ends = np.concatenate([t["first_vector_id"] for t in tables]), sizes.cumsum()
+        total = int(sizes.sum())
+        positions = np.sort(np.random.default_rng(0).choice(total, min(total, count), False))
+        owners = ends.searchsorted(positions, "right")
+        vector_ids = first_ids[owners] + positions - (ends - sizes)[owners]
+        return np.setdiff1d(vector_ids, np.array(self.withdrawn_ids, np.int64))
+
+    def read_live_rows(self, vector_ids: VectorIds) -> Vectors:
+        """Return the rows of those ascending `vector_ids` that exist and are not removed."""
+        vector_ids = vector_ids[(vector_ids >= 0) & (vector_ids < self.vector_count)]
+        is_retracted = self._is_retracted(self._find_owners(vector_ids))
+        is_withdrawn = np.isin(vector_ids, self.withdrawn_ids)
+        return self.reader.read_vectors(vector_ids[~is_retracted & ~is_withdrawn])

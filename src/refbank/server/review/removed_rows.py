@@ -1,0 +1,137 @@
+"""The withdrawn and retracted rows that may be defects, and the search for their copies."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.review.copy_rule import VARIANT_ROW_COUNT, CopyRule, find_neighbors
+from refbank.vectors import Distances, VectorIds, Vectors
+
+MAX_REMOVAL_COUNT = 1024  # of withdrawals, and of retractions: the newest ones are compared
+_MAX_READ_BYTES = 32 * 2**20
+_MAX_ROW_COUNT = 4096  # that each upload is compared with
+
+
+@dataclass(frozen=True)
+class Removal:
+    """The removed rows of one contribution."""
+
+    station_id: str
+    vector_ids: Sequence[int]
+    is_retraction: bool
+    # Its station sends no origins, so it takes a withdrawal for an eviction, and then sends the
+    # patches that it has withheld because these rows covered them.
+    has_withheld_patches: bool = False
+
+    def is_known_to_sender(self, upload: Upload) -> bool:
+        """A station quarantines the copies of its own removed rows. What it sends is newer."""
+        return self.station_id == upload.station_id and (
+            self.is_retraction or upload.origins is not None
+        )
+
+
+def _share_budget(sizes: Sequence[int], budget: int) -> list[int]:
+    """Return counts up to `sizes` that are as equal as possible, and sum to at most `budget`."""
+    counts = [0] * len(sizes)
+    for position, index in enumerate(np.argsort(sizes)):
+        counts[index] = min(sizes[index], budget // (len(sizes) - position))
+        budget -= counts[index]
+    return counts
+
+
+@dataclass(frozen=True)
+class Copies:
+    """Rows of an upload that resemble removed rows."""
+
+    rows: Vectors
+    reason: str | None  # to hold the upload; None without `rows`
+
+
+class RemovedRows:
+    def __init__(
+        self,
+        removals: Sequence[Removal],
+        read_vectors: Callable[[VectorIds], Vectors],
+        live_sample: Vectors,
+    ) -> None:
+        """`removals` must not be empty."""
+        self._removals, self._live_sample = removals, live_sample
+        self._rule = CopyRule.fit(live_sample)
+        self.has_rule = self._rule != CopyRule()  # False while there are too few live rows
+        # A summary is in farthest-first order, so its first rows include its outliers.
+        budget = _MAX_READ_BYTES // (4 * live_sample.shape[1])
+        counts = _share_budget([len(item.vector_ids) for item in removals], budget)
+        owners = np.repeat(np.arange(len(removals)), counts)
+        parts = [item.vector_ids[:count] for item, count in zip(removals, counts, strict=True)]
+        rows = read_vectors(vector_ids := np.concatenate(parts).astype(np.int64))
+        novelties = find_neighbors(rows, live_sample)[0]
+        is_covering = np.array([item.has_withheld_patches for item in removals])[owners]
+        order = np.lexsort((-novelties, owners))
+        order = order[(is_covering | (novelties > self._rule.min_novelty))[order]]
+        groups = np.split(order, owners[order].searchsorted(np.arange(1, len(removals))))
+        counts = _share_budget(list(map(len, groups)), _MAX_ROW_COUNT)
+        kept = np.concatenate([group[:count] for group, count in zip(groups, counts, strict=True)])
+        self._rows, self._vector_ids, self._owners = rows[kept], vector_ids[kept], owners[kept]
+        self._novelties: Distances = novelties[kept]
+
+    def _select_rows(self, predicate: Callable[[Removal], bool]) -> NDArray[np.intp]:
+        return np.flatnonzero(np.array(list(map(predicate, self._removals)))[self._owners])
+
+    def _measure_novelties(self, rows: Vectors, live_rows: Vectors) -> Distances:
+        return find_neighbors(rows, np.concatenate([self._live_sample, live_rows]))[0]
+
+    def _describe_row(self, index: int) -> str:
+        removal = self._removals[self._owners[index]]
+        return (
+            f"the {'retracted' if removal.is_retraction else 'withdrawn'} "
+            f"vector_id={self._vector_ids[index]} of station {removal.station_id}"
+        )
+
+    def _find_covered(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> dict[int, int]:
+        """Map each row that a withdrawn row of the same station covered to that row's index."""
+        selected = self._select_rows(
+            lambda item: (
+                item.has_withheld_patches
+                and item.station_id == upload.station_id
+                and not item.is_known_to_sender(upload)
+            )
+        )
+        if len(selected) == 0:
+            return {}
+        distances, indices = find_neighbors(rows, self._rows[selected])
+        found = np.flatnonzero(distances < self._measure_novelties(rows, live_rows))
+        return dict(zip(found.tolist(), selected[indices[found]].tolist(), strict=True))
+
+    def _find_similar(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> dict[int, int]:
+        """Map each near copy of a removed outlier to that outlier's index."""
+        unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
+        if len(unknown) == 0:
+            return {}
+        distances, indices = find_neighbors(rows, self._rows[unknown])
+        max_novelties = self._novelties[unknown[indices]] + distances
+        found = np.flatnonzero(distances < self._rule.compute_radii(max_novelties))
+        radii = self._rule.compute_radii(
+            self._measure_novelties(rows[found], live_rows),
+            find_neighbors(rows[found], self._rows, VARIANT_ROW_COUNT)[0],
+        )
+        own_distances = find_neighbors(rows[found], np.delete(self._rows, unknown, axis=0))[0]
+        found = found[(distances[found] < radii) & (own_distances >= radii)]
+        return dict(zip(found.tolist(), unknown[indices[found]].tolist(), strict=True))
+
+    def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
+        """`live_rows` add to the sample. More of them never add a copy."""
+        covered = self._find_covered(upload, rows, live_rows)
+        if not (matches := self._find_similar(upload, rows, live_rows) | covered):
+            return Copies(rows[:0], None)
+        reason = (
+            f"{len(matches)} of its rows are nearer to removed rows than to any accepted row, "
+            f"as to {self._describe_row(matches[min(matches)])}, and may be the same defect"
+        )
+        if covered:
+            reason += "; upgrade this station, because its release ignores withdrawals"
+        return Copies(rows[sorted(matches)], reason)

@@ -50,6 +50,7 @@ from refbank.server.ledger.unmatched_retractions import (
     find_unmatched_retraction,
     may_be_resent,
 )
+from refbank.server.ledger.withdrawn_approvals import create_late_withdrawals
 from refbank.server.review.held_upload_writer import HeldUploadWriter
 from refbank.server.review.screening import Screens, encode_approval
 from refbank.storage.metadata import TransactionResult
@@ -201,6 +202,9 @@ class Ingest:
         retraction = find_unmatched_retraction(snapshot.records, self._name, upload.contribution_id)
         withdrawals = held_uploads.decode_deferred_withdrawals(
             snapshot.records, self._name, upload.contribution_id
+        )
+        withdrawals += await create_late_withdrawals(
+            self._coordinator, snapshot, upload, withdrawals
         )
         # In this order, no node keeps a copy of the contribution alone.
         entries: list[Entry] = [*filter(None, [retraction]), *withdrawals, entry]

@@ -76,8 +76,10 @@ class Line:
         return self.client.wait_until_retracted(self.part_type, identifier, 300)
 
     def list_problem_kinds(self, station_id="s1"):
+        """Omit station_not_inspecting, which any one refusal among a test's few parts causes."""
         subject = f"{self.part_type}/{station_id}"
-        return [p.kind for p in self.client.get_status().problems if p.subject == subject]
+        kinds = [p.kind for p in self.client.get_status().problems if p.subject == subject]
+        return [kind for kind in kinds if kind != "station_not_inspecting"]
 
     wait_until = staticmethod(wait_until)
 

@@ -73,6 +73,7 @@ def test_nothing_passes_until_the_named_contribution_is_retracted(scene, line, s
 
         def list_subjects():
             problems = line.client.get_status().problems
+            problems = [p for p in problems if p.kind != "station_not_inspecting"]
             return {
                 p.kind: p.subject for p in problems if p.subject.startswith(line.part_type + "/")
             }

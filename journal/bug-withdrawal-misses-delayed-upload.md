@@ -14,6 +14,11 @@ then asks for the upload. A cancellation is the reservation that a held upload a
 of earlier releases honor it. For a batch from before the station was opened, it also cancels the
 next sequence, and reads the approvals of the uploads that its outbox lacks.
 
+An administrator's withdrawal had the same gap, for the rest of a batch. The cluster now remembers
+each withdrawn approval, and appends its withdrawal together with any later upload that names it.
+`withdraw_approval` searches twice, for an upload that arrives during the call
+(`test_administrators_withdrawal_covers_a_late_upload`).
+
 **Attempts and alternatives.** A withdrawal for an unknown contribution ID would need row indices
 that no node can validate. A flag for attempted entries is wrong on an old disk. Raising until the
 next sync would still publish the rows meanwhile.

@@ -279,9 +279,7 @@ class Model:
             self.admin.wait_until_published(record.receipt)
             vector_id = self.admin.get_contribution(name, key).first_vector_id + index
             origin = self.admin.trace_vector(name, vector_id).origin
-            # The cluster withdraws what it has, and the station's next sync a delayed upload.
-            is_complete = not self.network.delayed_calls
-            self.add_batch_removal(self.approvals[origin.part_id], is_complete=is_complete)
+            self.add_batch_removal(self.approvals[origin.part_id])
             self.admin.withdraw_approval(name, vector_id, reason="test")
 
     def withdraw_row(self):

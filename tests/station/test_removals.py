@@ -1,5 +1,6 @@
 """Withdrawals, retractions and rejections combined with eviction, lost replies and other disks."""
 
+import asyncio
 import contextlib
 import functools
 import shutil
@@ -9,7 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank import errors
+from refbank import AsyncClient, errors
 from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.withdrawals import RowSelection
 from refbank.station.contributions import delivery, withdrawals
@@ -42,6 +43,12 @@ def find_vector_id(line, patch):
 
 def save_disk(line):
     shutil.copytree(line.directory / "s1", line.directory / "old")
+
+
+def save_database(line):
+    """An open station's threads may rename its other files meanwhile."""
+    (line.directory / "old").mkdir()
+    shutil.copy(line.directory / "s1/station.sqlite", line.directory / "old")
 
 
 def evict_batches(line, station, kept_part=None):
@@ -243,6 +250,7 @@ def test_old_disk_learns_of_a_removal_from_a_held_upload(line, removal):
         station.add_approved_patches(100 * create_part(0))
         assert station.sync_contributions() == []
         batch_id = station.add_approved_patches(removed)  # It is held as a later upload.
+        station.add_approved_patches(removed)
     save_disk(line)
     with line.open_station() as station:
         assert station.sync_contributions() == []
@@ -260,7 +268,7 @@ def test_old_disk_learns_of_a_removal_from_a_held_upload(line, removal):
 def test_old_disk_does_not_send_a_batch_that_was_withdrawn_before_its_upload(line):
     with line.open_station() as station:
         batch_id = station.add_approved_patches(create_part(0))
-        save_disk(line)
+        save_database(line)
         assert station.withdraw_batch(batch_id) == []
     with line.open_station(directory_name="old") as station:
         assert line.sync_station(station) == []
@@ -285,6 +293,36 @@ def test_withdrawal_covers_an_upload_that_timed_out(line, monkeypatch, directory
         assert count_bank_rows(line, defective) == [0]
         line.settle_stations(station)
     assert count_bank_rows(line, defective, good) == [0, PATCH_COUNT]
+
+
+@pytest.mark.parametrize("arrives_during_call", [False, True])
+def test_administrators_withdrawal_covers_a_late_upload(line, monkeypatch, arrives_during_call):
+    part, withdraw_rows = create_part(0), AsyncClient.withdraw_rows
+    with line.open_station(upload_vectors_per_hour=PATCH_COUNT // 2) as station:
+        station.add_approved_patches(part)
+        line.sync_station(station)
+        line.now += 3600
+        deliver_upload = sync_with_timeout(line, station, monkeypatch)
+
+    async def deliver_then_withdraw(*arguments, **options):
+        await asyncio.to_thread(deliver_upload)
+        return await withdraw_rows(*arguments, **options)
+
+    if arrives_during_call:
+        monkeypatch.setattr(AsyncClient, "withdraw_rows", deliver_then_withdraw)
+    line.client.withdraw_approval(line.part_type, 500, reason="a scratch")
+    deliver_upload()
+    assert count_bank_rows(line, part) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="the withdrawal existed only on the lost disk")
+def test_old_disk_does_not_send_a_batch_that_was_withdrawn_in_an_outage(line):
+    with line.open_station() as station:
+        batch_id = station.add_approved_patches(create_part(0))
+        save_database(line)
+        station.withdraw_batch(batch_id, timeout_seconds=0)
+    with line.open_station(directory_name="old") as station:
+        assert line.sync_station(station) == []
 
 
 def test_interrupted_withdrawal_covers_a_held_upload_whose_reply_was_lost(line, monkeypatch):

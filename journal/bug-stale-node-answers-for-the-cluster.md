@@ -14,3 +14,7 @@ stale settings.
 ignores `from_quorum` in the list.
 
 **Test.** `tests/cli/test_quorum_reads.py`.
+
+**A bug of this fix.** An independent tester of the fixes found that `station explain` and the reasons
+of known defects then needed a quorum too. They want only a row's origin, which never changes, so they
+trace with `from_quorum=False` (`test_one_node_explains_a_verdict`).

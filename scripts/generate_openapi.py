@@ -39,6 +39,7 @@ from refbank.server.api import (
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
+from refbank.server.api.withdrawals import TraceQuery
 from refbank.server.config import read_node_config
 from refbank.server.node import Node
 
@@ -186,6 +187,7 @@ OPERATIONS = {
     "trace_vector": Operation(
         "Find the contribution of a vector, and its approval batch, part and patch.",
         ledger.ContributionRecord,
+        query=TraceQuery,
     ),
     "find_approval": Operation(
         "List the acknowledged rows that were approved together with a vector.",

@@ -103,6 +103,25 @@ def test_a_large_selection_takes_several_certified_versions(deferring_client):
     assert len(client.list_contribution_ids(name)) == 9
 
 
+def test_the_next_version_applies_a_withdrawal_from_a_deferred_contribution(deferring_client):
+    client, name = deferring_client, "door"
+    client.create_part_type(name, 2, 200)
+    vectors = np.random.default_rng(0).random((8, 100_000, 2), np.float32)
+    vectors[0, 0] = 100
+    for sequence, rows in enumerate(vectors):
+        receipt = client.submit_contribution(
+            name, rows + sequence, station_id="s", sequence=sequence, skip_review=True
+        )
+    client.wait_until_published(receipt)
+    ids = client.list_contribution_ids(name)[:-1]
+    client.retract_contributions(name, ids, reason="a faulty camera")
+    selection = RowSelection(contribution_id=ids[0], row_indices=(0,))
+    client.withdraw_rows(name, [selection], reason="a scratch")
+    version = client.get_manifest(name).version + 1
+    version = min(version, client.wait_until_retracted(name, ids))
+    assert client.export_vectors(name, version).max() < 100
+
+
 def test_one_call_records_published_and_unpublished_contributions_once(
     admin_client, empty_part_type, create_rows
 ):

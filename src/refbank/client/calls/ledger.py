@@ -327,11 +327,20 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         return [record.receipt.contribution_id for record in records]
 
     async def trace_vector(
-        self, part_type: str, vector_id: int, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        vector_id: int,
+        *,
+        from_quorum: bool = True,
+        timeout_seconds: float = TIMEOUT,
     ) -> ContributionRecord:
-        """Return the contribution that holds `vector_id`."""
+        """Return the contribution that holds `vector_id`.
+
+        Without `from_quorum`, the record may lack a recent retraction or withdrawal.
+        """
         path = format_path(part_type, "vectors", int(vector_id))
-        return await self._request("GET", path, ContributionRecord, timeout_seconds)
+        query = {"from_quorum": None if from_quorum else "false"}
+        return await self._request("GET", path, ContributionRecord, timeout_seconds, query=query)
 
     async def list_stations(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT

@@ -28,6 +28,10 @@ class VectorPath(msgspec.Struct, frozen=True):
     vector_id: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
 
+class TraceQuery(msgspec.Struct, frozen=True):
+    from_quorum: bool = True
+
+
 class WithdrawalApi:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -55,10 +59,16 @@ class WithdrawalApi:
     async def trace_vector(self, request: web.Request) -> web.Response:
         vector_id = parse_parameters(request.match_info, VectorPath).vector_id
         archive, withdrawals = await self._open_ledger(request)
-        record = await self._find_record(archive, vector_id)
-        # The tail may have a retraction or withdrawals that no version lists yet.
-        ingest = self._node.create_ingest(archive)
-        record = await ingest.read_contribution(record.receipt.contribution_id)
+        record, history = None, archive.store.history
+        if not parse_parameters(request.query, TraceQuery).from_quorum:
+            await archive.catch_up(self._node.catalog.heads.get(archive.name))
+            record = await archive.fetcher.read_locally(history.trace_vector, vector_id)
+        if record is None:
+            receipt = (await self._find_record(archive, vector_id)).receipt
+            # The tail may have a retraction or withdrawals that no version lists yet.
+            record = await self._node.create_ingest(archive).read_contribution(
+                receipt.contribution_id
+            )
         return create_json_response(await withdrawals.trace_row(record, vector_id))
 
     async def find_approval(self, request: web.Request) -> web.Response:

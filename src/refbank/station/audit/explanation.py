@@ -62,7 +62,7 @@ def explain_verdict(client: Client | None, part_type: str, record: VerdictRecord
             raise NotFoundError("no client configuration was given")
         _check_history(client, part_type, record)
         contribution = client.trace_vector(
-            part_type, record.nearest_vector_id, timeout_seconds=_TIMEOUT_SECONDS
+            part_type, record.nearest_vector_id, from_quorum=False, timeout_seconds=_TIMEOUT_SECONDS
         )
     except RefbankError as error:
         return msgspec.structs.replace(explanation, trace_error=str(error))

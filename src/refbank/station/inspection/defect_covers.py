@@ -59,7 +59,10 @@ class CoverTracer:
         for vector_id in vector_ids:
             if vector_id not in self._records:
                 self._records[vector_id] = bank.client.trace_vector(
-                    bank.part_type, vector_id, timeout_seconds=self._compute_timeout(bank, deadline)
+                    bank.part_type,
+                    vector_id,
+                    from_quorum=False,
+                    timeout_seconds=self._compute_timeout(bank, deadline),
                 )
 
     def trace_covers(

@@ -15,6 +15,12 @@ one upload a batch ID is unique, so batches of 0.3.0 still match there.
 **Attempts and alternatives.** Keeping the segments until their upload would exceed the budget by a
 whole summary.
 
+A tester of the fix showed that requiring times split the withdrawal of a batch from 0.3.0, and that an
+old disk withdrew nothing of one. The migration now gives each such batch a digest as its identity. In
+a station's upload without origins, an old disk withdraws the bank rows that equal the batch's patches
+(`test_administrator_withdraws_all_uploads_of_a_batch_without_a_time`,
+`test_old_disk_withdraws_a_batch_without_a_time`).
+
 **Cost.** Format 5 of `station.sqlite`: 24 bytes for each sent row while it can be resent, and one
 approval record for each batch for good. For an origin that 0.4.0 stored without a time, an
 administrator's withdrawal covers one contribution, and the station's next sync the others.

@@ -17,6 +17,10 @@ published covers nothing. After a rejection, the new upload is screened like any
 **Attempts and alternatives.** The first version read the pending removals before the sync had sent
 its own withdrawals, so a part still waited for the next sync.
 
+A tester of the fix showed that a replacement PC cannot quarantine copies of a rejected upload, whose
+rows are deleted, and rotated an earlier approval past the refusal. Such a digest is now avoided only
+for later batches (`test_replacement_disk_sends_a_rejected_part_only_if_it_is_approved_afterwards`).
+
 **Cost.** A receipt can count a repeated row.
 
 **Tests.** `test_part_that_is_approved_again_after_its_removal_is_sent` and

@@ -11,3 +11,13 @@ An independent tester of contributions read these in the code. Tests are in `tes
 | A sync raises `NotFoundError` if a retraction empties the bank meanwhile | Fixed. `test_a_sync_survives_a_retraction_that_empties_the_bank` |
 | A withdrawal reads the deleted blob of a rejected upload | Ruled out: it never read the rejected key. But the upload then counted as unknown, which failed the whole request. Fixed. `test_withdrawal_from_a_rejected_upload_removes_the_other_rows` |
 | `trace_vector` omits pending removals | No bug: it describes a row of the published bank, which still has that row, and works without a quorum. `get_contribution` has the pending state |
+
+A tester of the fixes added these:
+
+| Lead | Result |
+| --- | --- |
+| In an outage, a later approval is covered by an unsent copy, and evicted before that is quarantined | Fixed, and a withdrawn batch also stays until its copy search. `test_later_approval_is_not_evicted_while_a_copy_covers_it_in_an_outage` |
+| An old disk's withdrawal ignores an upload that a node of 0.4.0 has held | By the code, an upgraded node withdraws the rows when it acknowledges that upload, and otherwise the next sync does |
+| A replacement PC reorders rows that were withdrawn from a held upload | By the code, [the same rule](bug-reapproved-parts-dropped.md) as for a rejection prevents it |
+| Uploads proceed after a provisional copy search | Intended: equal and very near copies are quarantined at once, and the final search lists any others as suspect |
+| `withdraw_batch` ignores an orphan | Fixed: restoring it appends the withdrawal too. `test_an_orphan_is_restored_without_a_batch_that_was_withdrawn_meanwhile` |

@@ -14,6 +14,7 @@ from refbank import AsyncClient, errors
 from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.withdrawals import RowSelection
 from refbank.station.contributions import delivery, withdrawals
+from refbank.station.contributions.quarantine import Neighborhood
 
 DIMENSION, PATCH_COUNT = 128, 40
 SMALL_BUDGET_BYTES = 300_000
@@ -236,11 +237,88 @@ def test_withdrawal_of_single_rows_leaves_the_rest_of_their_batch(line):
 def test_withdrawal_that_the_disk_refuses_raises_another_error_than_an_outage(line):
     with line.open_station() as station:
         batch_id = station.add_approved_patches(create_part(0))
+        line.sync_station(station)
         station._components.database.run_query("PRAGMA query_only = ON")
         with pytest.raises(errors.RefbankError, match="not recorded") as failure:
             station.withdraw_batch(batch_id)
         assert not isinstance(failure.value, errors.UnavailableError)
         assert station.get_state().withdrawn_batch_ids == []
+        station._components.database.run_query("PRAGMA query_only = OFF")
+        assert len(station.withdraw_batch(batch_id)) == 1
+        line.settle_stations(station)
+    assert count_bank_rows(line, create_part(0)) == [0]
+
+
+def test_replacement_disk_sends_a_rejected_part_only_if_it_is_approved_afterwards(line):
+    part = create_part(1)
+    with line.open_station() as station:
+        for patches in (100 * create_part(0), part):
+            station.add_approved_patches(patches)
+            assert station.sync_contributions() == []
+    with line.open_station(directory_name="new") as station:
+        batch_id = station.add_approved_patches(part)
+        review_uploads(line, line.client.reject_contribution)
+        assert line.sync_station(station) == []
+        assert station.get_state().quarantined_batch_ids == [batch_id]
+        station.add_approved_patches(part)
+        line.sync_station(station)
+    assert count_bank_rows(line, part) == [PATCH_COUNT]
+
+
+def approve_in_format_3(line, part):
+    with line.open_station() as station:
+        station.add_approved_patches(part)
+    with contextlib.closing(sqlite3.connect(line.directory / "s1/station.sqlite")) as database:
+        tables = "approvals withdrawals upload_rows incomplete_batches row_withdrawals"
+        for table in (*tables.split(), "batch_digests", "untimed_batches"):
+            database.execute(f"DROP TABLE IF EXISTS {table}")
+        database.execute("PRAGMA user_version = 3")
+
+
+def test_administrator_withdraws_all_uploads_of_a_batch_without_a_time(line):
+    other, part = create_part(0), create_part(1)
+    for patches in (other, part):
+        approve_in_format_3(line, patches)
+        with line.open_station(upload_vectors_per_hour=PATCH_COUNT // 2) as station:
+            line.settle_stations(station)
+        shutil.rmtree(line.directory / "s1")
+    line.client.withdraw_approval(line.part_type, find_vector_id(line, part[0]), reason="r")
+    assert count_bank_rows(line, other, part) == [PATCH_COUNT, 0]
+
+
+@pytest.mark.parametrize("has_origins", [True, False])
+def test_old_disk_withdraws_a_batch_without_a_time(line, monkeypatch, has_origins):
+    if not has_origins:
+        monkeypatch.setattr(delivery, "create_origins", lambda *_: None)  # as in release 0.3.0
+    other, part = create_part(0), create_part(1)
+    approve_in_format_3(line, part)
+    save_disk(line)
+    with line.open_station() as station:
+        station.add_approved_patches(other)
+        (receipt,) = line.sync_station(station)
+    with line.open_station(directory_name="old") as station:
+        assert station.withdraw_batch(1) == [receipt.contribution_id]
+        assert count_bank_rows(line, other, part) == [PATCH_COUNT, 0]
+        assert line.sync_station(station) == []
+
+
+def test_a_removed_rows_small_radius_does_not_hide_another_rows_large_one():
+    rows, patches = np.array([[0.0], [1.0]], np.float32), np.array([[3.0], [11.0]], np.float32)
+    neighborhood = Neighborhood(rows, np.array([20.0, 1.0]), 0.0)
+    assert neighborhood.find_members(patches, False).tolist() == [True, False]
+
+
+def test_later_approval_is_not_evicted_while_a_copy_covers_it_in_an_outage(line):
+    part = create_part(0)
+    with line.open_station(disk_budget_bytes=SMALL_BUDGET_BYTES) as station:
+        batch_id, copy_id = map(station.add_approved_patches, (part, part))
+        station.withdraw_batch(batch_id, timeout_seconds=0)
+        station.add_approved_patches(part)
+        station.sync_contributions(timeout_seconds=0)
+        fill_disk(station)
+        line.settle_stations(station)
+        assert station.get_state().incomplete_batch_ids == [copy_id]
+    assert count_bank_rows(line, part) == [PATCH_COUNT]
 
 
 @pytest.mark.parametrize("removal", ["rejection", "withdrawal"])

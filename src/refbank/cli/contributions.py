@@ -292,6 +292,12 @@ def withdraw_approval(
             "of release 0.4.0 withdraws the rest of the batch in its next sync.",
             file=sys.stderr,
         )
+    elif approval.identity is None:
+        print(
+            "note: the upload names only the batch's number, so only its rows in this contribution "
+            "are withdrawn. Its Station withdraws any others in its next sync.",
+            file=sys.stderr,
+        )
     if as_json:
         print_json(records)
     else:

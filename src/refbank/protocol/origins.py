@@ -24,19 +24,27 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     batch_id: Index
     approved_at: float | None = None  # Unix seconds, by the station's clock
     part_id: Annotated[str, Meta(max_length=MAX_PART_ID_LENGTH)] | None = None
+    # Of its first patches, instead of `approved_at` for a batch from release 0.3.0 or earlier.
+    batch_digest: Annotated[str, Meta(pattern="^[0-9a-f]{1,64}$")] | None = None
+
+    @property
+    def identity(self) -> str | None:
+        """Another disk issues batch IDs again, so an ID alone identifies nothing."""
+        suffix = self.batch_digest if self.approved_at is None else float(self.approved_at)
+        return None if suffix is None else f"{self.batch_id}-{suffix}"
 
     def matches(self, other: Approval) -> bool:
-        """Compare within one upload. Another disk issues batch IDs again, but at other times."""
-        times = {self.approved_at, other.approved_at} - {None}
-        return self.batch_id == other.batch_id and len(times) <= 1
+        """Compare within one upload, where a batch ID is unique."""
+        identities = {self.identity, other.identity} - {None}
+        return self.batch_id == other.batch_id and len(identities) <= 1
 
     def compute_checksum(self) -> int:
         """Return four digits that almost always differ for another disk's batch with this ID."""
         return zlib.crc32(repr(self.approved_at).encode()) % 10_000
 
     def is_same_batch(self, other: Approval) -> bool:
-        """Compare approvals of different uploads. Without a time, a batch ID identifies nothing."""
-        return None not in (self.approved_at, other.approved_at) and self.matches(other)
+        """Compare approvals of different uploads."""
+        return self.identity is not None and self.identity == other.identity
 
 
 class ApprovalRows(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,11 +53,12 @@ class ApprovalRows(msgspec.Struct, frozen=True, kw_only=True):
     patch_indices: tuple[Index | None, ...]  # of the same rows in the batch, row-major
 
 
-class RowOrigin(msgspec.Struct, frozen=True, kw_only=True):
+class RowOrigin(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     batch_id: int
     approved_at: float | None
     part_id: str | None
     patch_index: int | None
+    batch_digest: str | None = None
 
 
 class Origins(msgspec.Struct, frozen=True, kw_only=True):

@@ -85,6 +85,10 @@ ALTER TABLE withdrawals ADD COLUMN last_batch_id INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE withdrawals ADD COLUMN needs_cancellation INTEGER NOT NULL DEFAULT 0;
 UPDATE withdrawals SET last_batch_id = (SELECT ifnull(max(batch_id), 0) FROM batches);
 CREATE TABLE batch_digests (batch_id INTEGER PRIMARY KEY, digest BLOB NOT NULL);
+CREATE TABLE untimed_batches (batch_id INTEGER PRIMARY KEY, digest TEXT NOT NULL);
+INSERT INTO untimed_batches SELECT batch_id, substr(digest, 1, 16) FROM arrays JOIN (
+    SELECT batch_id, min(array_id) AS array_id FROM segments
+    WHERE batch_id NOT IN (SELECT batch_id FROM approvals) GROUP BY batch_id) USING (array_id);
 UPDATE properties SET encoded = (
     SELECT CAST(json_set(
         document,

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from refbank.banks.contributions import read_contribution
+from refbank.banks.origins import read_origins
 from refbank.errors import ConflictError, InvalidInputError, RefbankError
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
@@ -24,8 +25,10 @@ from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
 from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
+from refbank.server.ledger.withdrawn_approvals import create_late_withdrawals
 from refbank.storage.blobs import MissingBlobError
 
 ORPHANS_PATH = "/internal/orphans"
@@ -78,6 +81,19 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
             x.part_type,
             x.contribution.receipt.acknowledged_at if x.contribution else 0,
         ),
+    )
+
+
+async def _read_upload(archive: Archive, contribution: Contribution) -> Upload:
+    receipt, blobs = contribution.receipt, archive.store.blobs
+    return Upload(
+        part_type=archive.name,
+        station_id=receipt.station_id,
+        sequence=receipt.sequence,
+        digest=receipt.digest,
+        row_count=receipt.row_count,
+        residual_radius=contribution.residual_radius,
+        origins=await archive.fetcher.read_locally(read_origins, blobs, contribution.blob),
     )
 
 
@@ -254,7 +270,10 @@ class Orphans:
             retraction_key,
             keys.format_withdrawal_prefix(name, contribution_id),
         ]
-        snapshot = await ingest.read_ledger([*tail_keys, unmatched_key, *sequence_keys])
+        checked_keys = [unmatched_key]
+        if item.contribution is not None:
+            checked_keys.append(keys.format_quota_key(name, item.contribution.receipt.station_id))
+        snapshot = await ingest.read_ledger([*tail_keys, *checked_keys, *sequence_keys])
         record = await ingest.find_record(snapshot, contribution_id)
         entries: list[Entry] = []
         reset_keys: list[str] = []
@@ -271,6 +290,11 @@ class Orphans:
             entries.insert(0, retraction)
         recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
         withdrawals = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
+        if record is None and item.contribution is not None:
+            upload = await _read_upload(archive, item.contribution)
+            withdrawals += await create_late_withdrawals(
+                archive.coordinator, snapshot, upload, withdrawals
+            )
         batch = select_withdrawals(withdrawals, is_with_contribution=record is None)
         entries[:0] = batch
         if not entries:
@@ -282,7 +306,7 @@ class Orphans:
             for key in format_entry_keys(name, entry)
             if key not in snapshot.records
         }
-        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, unmatched_key]):
+        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, *checked_keys]):
             return False
         await archive.replicate_entries(entries)
         fields = {

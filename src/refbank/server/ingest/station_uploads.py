@@ -105,7 +105,7 @@ class StationUploads:
         await self._add_record(
             station_id,
             keys.format_withdrawn_approvals_prefix(self._name, station_id),
-            f"{approval.batch_id}-{approval.approved_at}",
+            approval.identity or str(approval.batch_id),
             msgspec.json.encode(msgspec.structs.replace(approval, part_id=None)),
             lambda _: True,
         )

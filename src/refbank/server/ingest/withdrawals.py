@@ -82,13 +82,13 @@ class Withdrawals:
                 station_id=receipt.station_id, approval=None, contributions=(row,)
             )
         approval = msgspec.convert(origin, Approval, from_attributes=True)
-        if approval.approved_at is None:  # Only its station can find its other contributions.
+        if approval.identity is None:  # Only its station can find its other contributions.
             indices = tuple(origins.list_rows(approval))
             own = RowSelection(contribution_id=receipt.contribution_id, row_indices=indices)
             return ApprovalSelection(
                 station_id=receipt.station_id, approval=approval, contributions=(own,)
             )
-        age_seconds = max(origins.sent_at - approval.approved_at, 0.0)
+        age_seconds = max(origins.sent_at - (approval.approved_at or 0.0), 0.0)
         since = receipt.acknowledged_at - age_seconds - _CLOCK_MARGIN_SECONDS
         snapshot = await self._ingest.read_ledger(self._list_prefixes())
         rows = await self._archive.fetcher.read_locally(
@@ -233,7 +233,7 @@ class Withdrawals:
                 if entries := [*plan.appended, *plan.recorded]:
                     await self._archive.replicate_entries(entries)
                 break
-        if request.approval is not None and request.approval.approved_at is not None:
+        if request.approval is not None and request.approval.identity is not None:
             uploads = StationUploads(self._archive, self._ingest)
             for station_id in plan.station_ids:
                 await uploads.record_withdrawn_approval(station_id, request.approval)

@@ -37,8 +37,8 @@ async def create_late_withdrawals(
         return []
     prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
     records = (await coordinator.transact(reads=[prefix])).records
-    due = {(a.batch_id, a.approved_at) for a in decode_withdrawn_approvals(records, prefix)}
-    due -= {(w.approval.batch_id, w.approval.approved_at) for w in deferred if w.approval}
+    due = {a.identity for a in decode_withdrawn_approvals(records, prefix)} - {None}
+    due -= {w.approval.identity for w in deferred if w.approval}
     withdrawals = [
         Withdrawal(
             contribution_id=upload.contribution_id,
@@ -49,11 +49,9 @@ async def create_late_withdrawals(
             withdrawn_at=time.time(),
         )
         for item in upload.origins.approvals
-        if item.row_indices
-        and item.approval.approved_at is not None
-        and (item.approval.batch_id, item.approval.approved_at) in due
+        if item.row_indices and item.approval.identity in due
     ]
-    if (
+    if withdrawals and (
         len(withdrawals) + len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT
         or sum(len(item.row_indices) for item in withdrawals) > MAX_WITHDRAWN_ROW_COUNT
     ):

@@ -20,6 +20,8 @@ from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Distances, Vectors
 
+_PROVISIONAL = 2  # `has_marked_copies` after a search that must be repeated
+
 
 @dataclasses.dataclass
 class _WithdrawnRows:
@@ -122,11 +124,11 @@ class CopySearch:
         """No upload may start before this has returned."""
         run_query = self._database.run_query
         for batch_id, last_batch_id in run_query(
-            "SELECT batch_id, last_batch_id FROM withdrawals WHERE NOT has_marked_copies"
+            "SELECT batch_id, last_batch_id FROM withdrawals WHERE has_marked_copies != TRUE"
         ):
-            if self._search_rows(batch_id, self._collect_batch(batch_id), last_batch_id):
-                statement = "UPDATE withdrawals SET has_marked_copies = TRUE WHERE batch_id = ?"
-                run_query(statement, batch_id)
+            is_final = self._search_rows(batch_id, self._collect_batch(batch_id), last_batch_id)
+            statement = "UPDATE withdrawals SET has_marked_copies = ? WHERE batch_id = ?"
+            run_query(statement, is_final or _PROVISIONAL, batch_id)
         for key, digest, last_batch_id, encoded in run_query(
             "SELECT withdrawal_id, digest, last_batch_id, encoded FROM row_withdrawals "
             "WHERE NOT has_marked_copies AND last_batch_id > 0"

@@ -31,7 +31,6 @@ from refbank.station.contributions.row_origins import create_origins, read_row_o
 from refbank.station.contributions.untracked_contributions import ForeignContributions
 from refbank.station.contributions.withdrawals import (
     BatchWithdrawals,
-    list_row_withdrawals,
     list_withdrawn_batches,
 )
 from refbank.station.database import Database
@@ -233,16 +232,20 @@ class Delivery:
             if not (entry.is_removed() or self._settle_entry(entry) or entry.is_cancelled):
                 self.withdrawals.require_upgrade(f"cancel the upload of sequence={entry.sequence}")
 
-    def list_removed_digests(self) -> set[str]:
-        """Return the digests of the uploads that have lost rows, or would if they arrived."""
+    def list_removed_digests(self) -> dict[str, int]:
+        """Return the digests of the uploads that have lost rows, or would if they arrived.
+
+        Each maps to the last batch ID that may still hold an unrecognized copy of those rows.
+        """
         quarantined_ids = set(self._reference_set.list_quarantined_batch_ids())
-        digests = {*list_row_withdrawals(self._database), *self._log.withdrawals}
-        for entry in self._outbox.list_entries():
-            if entry.is_removed() or not quarantined_ids.isdisjoint(entry.batch_ids):
-                digests.update([entry.digest, *entry.superset_digests])
+        statement = "SELECT digest, max(last_batch_id) FROM row_withdrawals GROUP BY digest"
+        digests: dict[str, int] = dict(self._database.run_query(statement))
         for digest, foreign in self._foreign.list_contributions().items():
             if foreign.is_retracted or not quarantined_ids.isdisjoint(foreign.batch_ids):
-                digests.add(digest)
+                digests[digest] = foreign.removal_batch_id
+        for entry in self._outbox.list_entries():
+            if entry.is_removed() or not quarantined_ids.isdisjoint(entry.batch_ids):
+                digests |= dict.fromkeys([entry.digest, *entry.superset_digests], 0)
         return digests
 
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:

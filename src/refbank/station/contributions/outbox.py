@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -123,10 +123,12 @@ class Outbox:
         self,
         vectors: Vectors,
         origins: PatchOrigins,
-        removed_digests: Container[str],
+        removed_digests: Mapping[str, int],
         **fields: Any,
     ) -> OutboxEntry:
-        order = _choose_row_order(vectors, removed_digests)
+        newest_id = origins["batch_id"].max()
+        excluded = {digest for digest, last_id in removed_digests.items() if last_id < newest_id}
+        order = _choose_row_order(vectors, excluded)
         vectors, origins = vectors[order], origins[order]
         entry = OutboxEntry(
             entry_id=self._database.insert_row("outbox", None, b""),
@@ -145,12 +147,15 @@ class Outbox:
         vectors: Vectors,
         origins: PatchOrigins,
         *,
-        removed_digests: Container[str],
+        removed_digests: Mapping[str, int],
         min_sequence: int,
         residual_radius: float,
         filter_threshold: float,
     ) -> None:
-        """`origins` has one item for each row. The entry gets none of `removed_digests`."""
+        """`origins` has one item for each row.
+
+        The entry gets none of `removed_digests` that maps to a batch ID below its newest.
+        """
         with self._database.open_transaction():
             self._insert_entry(
                 vectors,
@@ -166,7 +171,7 @@ class Outbox:
         entry: OutboxEntry,
         rows: tuple[Fingerprints, PatchOrigins],
         excluded_batch_ids: Sequence[int],
-        removed_digests: Container[str],
+        removed_digests: Mapping[str, int],
     ) -> OutboxEntry | None:
         """Move those of its `rows` that may be sent to a new entry, and return it, if any may.
 

@@ -53,8 +53,12 @@ class Neighborhood:
         cover_radius: float,
         shares: Distances | float = COPY_RADIUS_SHARE,
     ) -> None:
-        self._index, self._cover_radius = ExactIndex.build(vectors), cover_radius
-        self._copy_radii = shares * np.where(np.isfinite(novelties), novelties, 0.0)
+        radii = shares * np.where(np.isfinite(novelties), novelties, 0.0)
+        # The nearest row's small radius must not hide a larger one, so each octave has an index.
+        octaves = np.where(radii > 0, np.frexp(radii)[1], -np.inf)
+        masks = (octaves == octave for octave in np.unique(octaves))
+        self._groups = [(ExactIndex.build(vectors[mask]), radii[mask]) for mask in masks]
+        self._cover_radius = cover_radius
 
     def find_members(
         self, patches: Vectors, is_withheld: NDArray[np.bool_] | bool
@@ -64,9 +68,12 @@ class Neighborhood:
         Only copies count among the patches that were uploaded: the rows include normal ones,
         which have neighbors in nearly every contribution.
         """
-        distances, row_indices = self._index.search(patches)
-        is_member: NDArray[np.bool_] = distances <= self._copy_radii[row_indices]
-        return is_member | (is_withheld & (distances <= self._cover_radius))
+        is_member = np.zeros(len(patches), np.bool_)
+        for index, radii in self._groups:
+            distances, row_indices = index.search(patches)
+            is_member |= distances <= radii[row_indices]
+            is_member |= is_withheld & (distances <= self._cover_radius)
+        return is_member
 
 
 class Quarantine:

@@ -133,12 +133,13 @@ class ReferenceSet:
         return int(rows[0][0]) if rows else None
 
     def read_approval(self, batch_id: int) -> Approval:
-        """Only the ID is known of a batch from release 0.3.0, or one that 0.4.0 evicted."""
+        """A batch from release 0.3.0 has no time. One evicted before 0.5.0 has only its ID."""
         statement = "SELECT approved_at, part_id FROM approvals WHERE batch_id = ?"
-        approved_at, part_id = next(
-            iter(self._database.run_query(statement, batch_id)), (None, None)
-        )
-        return Approval(batch_id=batch_id, approved_at=approved_at, part_id=part_id)
+        if rows := self._database.run_query(statement, batch_id):
+            return Approval(batch_id=batch_id, approved_at=rows[0][0], part_id=rows[0][1])
+        statement = "SELECT digest FROM untimed_batches WHERE batch_id = ?"
+        rows = self._database.run_query(statement, batch_id)
+        return Approval(batch_id=batch_id, batch_digest=rows[0][0] if rows else None)
 
     def find_origins(
         self, batch_id: int, array_id: int, row_indices: NDArray[np.intp]
@@ -164,15 +165,19 @@ class ReferenceSet:
         """Free `byte_count` bytes of the budget if possible, and return whether it was.
 
         Only summarized segments without waiting patches are evicted, oldest first. Their approval
-        records stay, since uploads and withdrawals name them.
+        records stay, since uploads and withdrawals name them. Until a withdrawal's first copy
+        search, its batch stays too, and so do later ones, whose cover may be a copy.
         """
         database, limit_bytes = self._database, self._disk_budget_bytes - byte_count
         if database.count_used_bytes() <= limit_bytes:
             return True
         with database.update_properties() as properties:
             for array_id, residual_radius in database.run_query(
+                "WITH pending AS (SELECT * FROM withdrawals WHERE NOT has_marked_copies) "
                 "SELECT array_id, residual_radius FROM segments "
-                "WHERE residual_radius IS NOT NULL AND waiting_count = 0 ORDER BY array_id"
+                "WHERE residual_radius IS NOT NULL AND waiting_count = 0 AND NOT EXISTS ("
+                "SELECT 1 FROM pending WHERE segments.batch_id = pending.batch_id "
+                "OR segments.batch_id > last_batch_id) ORDER BY array_id"
             ):
                 if database.count_used_bytes() <= limit_bytes:
                     break

@@ -183,4 +183,6 @@ class Retractions:
         with self._database.open_transaction():
             reference_set.quarantine_batches(batch_ids)
             contribution.is_retracted = True
+            if vectors is None:
+                contribution.removal_batch_id = reference_set.read_last_batch_id()
             self._foreign.write_contribution(contribution)

@@ -6,18 +6,20 @@ from another PC with the same ID.
 
 from __future__ import annotations
 
-from collections.abc import Collection, Sequence
+import contextlib
+from collections.abc import Collection, Iterable, Sequence
 
 import msgspec
+import numpy as np
 
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.reviews import MAX_BATCH_ID_COUNT, HeldContribution
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.station.contributions.ledger_reader import StationLedger
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.database import Database
-from refbank.station.part_type_client import PartTypeClient
+from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 
 _REMEMBERED_SYNC_COUNT = 24
 _RECENT_SYNC_COUNT = 3
@@ -32,6 +34,8 @@ class ForeignContribution(msgspec.Struct, kw_only=True):
     batch_ids: list[int] = []  # of this disk, whose rows it is known to hold
     has_unknown_origins: bool = True  # It may hold rows of other batches too.
     has_read_approvals: bool = False
+    removal_batch_id: int = 0  # the newest batch at its quarantine, if its rows were not available
+    equal_rows: dict[int, list[int]] = {}  # by withdrawn batch, once compared with its patches
 
 
 def is_id_shared(discoveries: Sequence[bool]) -> bool:
@@ -58,25 +62,62 @@ class ForeignContributions:
 
     def identify_batches(
         self, contribution: ForeignContribution, bank: PartTypeClient, record: ContributionRecord
-    ) -> bool:
-        """Compare its approvals with this disk's, once. Return False if no node lists them."""
+    ) -> None:
+        """Compare its approvals with this disk's, once a node lists them."""
         if contribution.has_read_approvals or contribution.last_batch_id == 0:
-            return True
+            return
         try:
             approvals = bank.client.list_approvals(
                 record.receipt, timeout_seconds=bank.timeout_seconds
             )
         except NotFoundError:  # from a node of a release up to 0.4.0
-            return False
+            return
         read_approval = self._reference_set.read_approval
-        contribution.batch_ids = [
+        contribution.batch_ids += [
             item.batch_id for item in approvals if read_approval(item.batch_id).is_same_batch(item)
         ]
-        times = [item.approved_at for item in approvals]
-        contribution.has_unknown_origins = not times or None in times
+        identities = [item.identity for item in approvals]
+        contribution.has_unknown_origins = not identities or None in identities
         contribution.has_read_approvals = True
         self.write_contribution(contribution)
-        return True
+
+    def identify_equal_rows(
+        self,
+        batch_id: int,
+        bank: PartTypeClient,
+        ledger: StationLedger,
+        candidates: Iterable[ForeignContribution],
+    ) -> None:
+        """Find a batch's patches among the bank rows of station uploads that do not name it."""
+        due = [
+            (item, record)
+            for item in candidates
+            if item.has_unknown_origins
+            and batch_id <= item.last_batch_id
+            and batch_id not in item.equal_rows
+            and (record := ledger.records.get(item.digest))
+            and record.residual_radius < UNKNOWN_RESIDUAL_RADIUS
+        ]
+        if not due or not self._reference_set.list_array_ids([batch_id]):
+            return
+        if any(record.version is None for _, record in due) or not (head := bank.read_head()):
+            raise UnavailableError(f"an unpublished upload may have rows of batch_id={batch_id}")
+        bank.client.raise_floor(bank.part_type, head.version, head.digest)
+        vector_ids: set[int] = set()
+        with contextlib.suppress(NotFoundError):  # The bank is empty.
+            for _, patches in self._reference_set.read_all_patches([batch_id]):
+                for start in range(0, len(patches), REQUEST_PATCH_COUNT):
+                    part = patches[start : start + REQUEST_PATCH_COUNT]
+                    result = bank.score_background_patches(part)
+                    vector_ids.update(result.vector_ids[result.distances == 0].tolist())
+        sorted_ids = np.array(sorted(vector_ids), np.int64)
+        with self._database.open_transaction():
+            for item, record in due:
+                indices = sorted_ids - (record.first_vector_id or 0)
+                rows = indices[(indices >= 0) & (indices < record.receipt.row_count)].tolist()
+                item.equal_rows[batch_id] = rows
+                item.batch_ids += [batch_id] if rows else []
+                self.write_contribution(item)
 
     def find_reviewed_batches(self, review: HeldContribution, last_batch_id: int) -> list[int]:
         """Return the batches up to `last_batch_id` that may be behind a held or rejected upload."""

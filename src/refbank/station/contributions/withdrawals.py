@@ -111,13 +111,22 @@ class BatchWithdrawals:
         if not uploads:
             return uploads
         ledger, first_batch_id = self._ledger, min(batch_ids)
-        for digest, foreign in self._foreign.list_contributions().items():
-            if first_batch_id <= foreign.last_batch_id and ledger.is_stored(digest):
-                record = ledger.records.get(digest)
-                if record and not self._foreign.identify_batches(foreign, self._bank, record):
-                    self.require_upgrade(f"find the batches of {ledger.compute_id(digest)}")
-                for batch_id in uploads.keys() & foreign.batch_ids:
-                    uploads[batch_id][digest] = None
+        candidates = [
+            foreign
+            for digest, foreign in self._foreign.list_contributions().items()
+            if first_batch_id <= foreign.last_batch_id and ledger.is_stored(digest)
+        ]
+        for foreign in candidates:
+            if record := ledger.records.get(foreign.digest):
+                self._foreign.identify_batches(foreign, self._bank, record)
+        try:
+            for batch_id in batch_ids:
+                self._foreign.identify_equal_rows(batch_id, self._bank, ledger, candidates)
+        except UnavailableError as error:  # The known rows are withdrawn meanwhile.
+            self.error = error
+        for foreign in candidates:
+            for batch_id in uploads.keys() & foreign.batch_ids:
+                uploads[batch_id][foreign.digest] = None
         for entry in self._outbox.list_entries():
             is_held = entry.review_state == "held" and entry.digest not in ledger
             if is_held or ledger.is_stored(entry.digest):
@@ -127,10 +136,13 @@ class BatchWithdrawals:
 
     def _send_withdrawal(self, batch_id: int, uploads: _Uploads) -> WithdrawalResult:
         """The cluster adds the rows that it knows to be the batch's."""
+        foreign = self._foreign.list_contributions()
         selections = [
             RowSelection(
                 contribution_id=self._ledger.compute_id(digest),
-                row_indices=self._list_row_indices(entry, batch_id) if entry else (),
+                row_indices=self._list_row_indices(entry, batch_id)
+                if entry
+                else tuple(foreign[digest].equal_rows.get(batch_id, ())),
             )
             for digest, entry in uploads.items()
         ]
@@ -174,7 +186,7 @@ class BatchWithdrawals:
         """Tell the cluster, since an older state of this disk may hold the batch unsent."""
         approval, bank = self._reference_set.read_approval(batch_id), self._bank
         is_known = any(map(approval.is_same_batch, self._ledger.withdrawn_approvals))
-        if approval.approved_at is not None and not is_known:
+        if approval.identity is not None and not is_known:
             station_id = self._database.read_properties().station_id
             bank.client.record_withdrawn_approval(
                 bank.part_type, station_id, approval, timeout_seconds=bank.timeout_seconds

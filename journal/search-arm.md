@@ -7,6 +7,10 @@ visit a leaf. An independent check saw distances up to 14% too large. Under `scr
 Neoverse V1, release 0.2.0 ended with a segmentation fault in the first test of `test_index.py`.
 No test had ever run the code that the compiler generates for another architecture.
 
+With Numba 0.68.1, `codes.sum()` of 32 int8 values returns half of the sum on an emulated Neoverse V1.
+Whether LLVM or QEMU is wrong is unknown. A test computed its own input that way, and now uses NumPy.
+The kernels sum their codes as float32 vectors.
+
 ## Options
 
 | Option | Result |

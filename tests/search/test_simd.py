@@ -122,9 +122,12 @@ def test_integer_products_of_extreme_codes(rng, matrix_type, matrix_range, query
 
 def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
     @numba.njit
-    def multiply_codes(matrix, values, codes, products):
+    def quantize_query(values, codes):
         codes[:] = np.rint(values / compute_query_scale(get_pointer(values), len(values), 1e-16))
-        rows, biases = get_pointer(matrix), (np.int32(-128 * codes.sum()),)
+
+    @numba.njit
+    def multiply_codes(matrix, codes, bias, products):
+        rows, biases = get_pointer(matrix), (bias,)
         (sums,) = multiply_leaf(rows, len(codes), (get_pointer(codes),), biases, rows, 0)
         simd.store_vector(get_pointer(products), simd.convert_to_float(sums))
 
@@ -136,7 +139,9 @@ def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
             values = (signs * weights * rng.uniform(1, 1.02, axis_count)).astype(np.float32)
             rows = rng.integers(256, size=(64, axis_count), dtype=np.uint8)
             rows[:2] = 255 * (signs > 0), 255 * (signs < 0)
-            multiply_codes(rows.reshape(64, -1, 4).swapaxes(0, 1).copy(), values, codes, products)
+            quantize_query(values, codes)
+            bias = np.int32(-128 * codes.sum())  # Numba's sum of int8 is wrong under emulated SVE.
+            multiply_codes(rows.reshape(64, -1, 4).swapaxes(0, 1).copy(), codes, bias, products)
             assert np.abs(codes).max() >= 15
             assert_array_equal(products, (rows.astype(np.int64) - 128) @ codes)
 

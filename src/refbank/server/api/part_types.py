@@ -109,6 +109,7 @@ class PartTypeApi:
             parse_parameters(request.query, CreationQuery),
         )
         message = await read_message(request, PartTypeRequest)
+        await self._coordinator.seed_members()
         restored_id = (query.restored_id or name) if query.is_restored else None
         return create_json_response(
             await part_types.create_part_type(

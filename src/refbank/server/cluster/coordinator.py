@@ -171,6 +171,10 @@ class Coordinator:
             self.catalog.apply_snapshot(result.records)
             marker = result.records.get(keys.CATALOG_CHANGED)
             self._polled_revision = marker.revision if marker else 0
+        await self.seed_members()
+
+    async def seed_members(self) -> None:
+        """Record a new cluster's members. A recovery needs that record."""
         if not self.catalog.has_members_record:
             members = msgspec.json.encode(self.catalog.list_members())
             puts = {keys.MEMBERS: members, keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL}

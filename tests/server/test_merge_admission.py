@@ -136,6 +136,23 @@ async def test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler():
     assert backlog.pending["hood"].tail_revision == 1
 
 
+@pytest.mark.xfail(strict=True, reason="admission ignores the merges of other part types")
+async def test_the_backlog_of_all_part_types_can_be_published_in_time():
+    head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
+    heads = {f"p{index}": head for index in range(30)}
+    catalog = SimpleNamespace(heads=heads, add_removal_listener=lambda _: None)
+    backlog, archive = Backlog(SimpleNamespace(catalog=catalog), 2), AsyncMock(part_type=PART_TYPE)
+    vectors = np.broadcast_to(np.float32(0), (80_000, 256))  # about 250 s each
+    archive.fetcher.run_with_blobs.return_value = [UNPRUNABLE]
+    with pytest.raises(OverloadedError):
+        for name in heads:
+            archive.name, archive.part_type = (
+                name,
+                SimpleNamespace(**vars(PART_TYPE) | {"name": name}),
+            )
+            await backlog.admit_upload(archive, "s", "c", vectors)
+
+
 def test_the_largest_upload_is_admitted_or_refused_by_its_sampled_cost(admit_upload):
     with pytest.raises(InvalidInputError, match=r"262144 rows .* about 8\d\d s.*split it"):
         admit_upload("s1", "c1", MAX_ROW_COUNT, UNPRUNABLE)

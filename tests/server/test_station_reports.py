@@ -1,6 +1,8 @@
 """The collector's table of station reports."""
 
+import functools
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -114,3 +116,31 @@ async def test_an_old_copy_does_not_replace_a_stored_closing_report(tmp_path):
     reports = ReplicaReports(tmp_path)
     reports.add_report("door", opened, is_copy=True)
     assert reports.list_reports("door") == [closed]
+
+
+@pytest.mark.parametrize("is_copied_before_correction", [False, True])
+@pytest.mark.parametrize("second_collector_index", [0, 1])
+def test_a_report_dated_by_a_fast_clock_does_not_replace_later_ones(
+    tmp_path, monkeypatch, is_copied_before_correction, second_collector_index
+):
+    monkeypatch.setattr("refbank.server.replica_reports.time", clock := Mock())
+    stores = [ReplicaReports(tmp_path), ReplicaReports(tmp_path)]
+    tables = [ReportTable(functools.partial(store.add_report, "door")) for store in stores]
+
+    def exchange_reports(*times):
+        for source, target in ((1, 0), (0, 1)):
+            clock.time.return_value = times[source]
+            for received in stores[source].export_reports("door", times[target]):
+                clock.time.return_value = times[target]
+                stores[target].add_report("door", received, is_copy=True)
+                tables[target].restore_report(received, times[target])
+
+    old, new = (StationReport(session_id="a", scoring="local", loaded_version=v) for v in (1, 2))
+    tables[0].add_report("s1", old, 7200.0)
+    if is_copied_before_correction:
+        exchange_reports(7210.0, 10.0)
+        assert [received.received_at for received in stores[1].list_reports("door")] == [0.0]
+    tables[second_collector_index].add_report("s1", new, 20.0)
+    for now in (30.0, 8000.0):
+        exchange_reports(now, now)
+        assert [table.list_reports(now)[0].report for table in tables] == [new, new]

@@ -38,6 +38,18 @@ class ReplicaReports:
     def list_reports(self, part_type_id: str) -> list[ReceivedReport]:
         return list(self._reports.get(part_type_id, {}).values())
 
+    def export_reports(self, part_type_id: str, peer_time: float) -> list[ReceivedReport]:
+        """Convert each `received_at` to the clock of a peer that has just read `peer_time`.
+
+        A report from the future predates a correction of this node's clock, and has no known age.
+        """
+        now = time.time()
+        return [
+            msgspec.structs.replace(received, received_at=peer_time - (now - received.received_at))
+            for received in self.list_reports(part_type_id)
+            if received.received_at <= now
+        ]
+
     def add_report(
         self, part_type_id: str, received: ReceivedReport, *, is_copy: bool = False
     ) -> None:
@@ -48,8 +60,9 @@ class ReplicaReports:
         )
         previous = reports.get(received.station_id)
         if is_copy:
-            min_time = previous.received_at if previous else time.time() - REPLICA_EXPIRY_SECONDS
-            if received.received_at <= min_time:
+            now = time.time()
+            is_superseded = previous and received.received_at <= previous.received_at <= now
+            if is_superseded or received.received_at <= now - REPLICA_EXPIRY_SECONDS:
                 return
         elif previous is None and not uses_replica:
             return

@@ -29,6 +29,7 @@ from refbank.server.replica_reports import REPLICA_EXPIRY_SECONDS, ReplicaReport
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
 COPY_INTERVAL_SECONDS = 10.0  # of `ReplicaReports`: to the disk, and from the group's other nodes
 REPLICA_REPORTS_PARAMETER = "replica_reports_of"  # a part type ID
+PEER_TIME_PARAMETER = "peer_time"  # the clock of the node that asks for those reports
 MAX_STATION_COUNT = 50_000  # of one part type
 _MAX_SESSION_COUNT = 8  # of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
@@ -112,10 +113,10 @@ class ReportTable:
             self._on_report(received)
         return received
 
-    def restore_report(self, received: ReceivedReport) -> None:
+    def restore_report(self, received: ReceivedReport, now: float) -> None:
         """Add a report that an earlier collector has received, unless this one has a newer one."""
         sessions = self._stations.setdefault(received.station_id, _Station()).sessions
-        if all(received_at < received.received_at for received_at, _ in sessions.values()):
+        if not any(received.received_at <= other_at <= now for other_at, _ in sessions.values()):
             sessions.pop(received.report.session_id, None)
             sessions[received.report.session_id] = (received.received_at, received.report)
 
@@ -284,7 +285,7 @@ class StationReports:
             keep_report = functools.partial(self.replica_reports.add_report, part_type_id)
             table = self._tables[part_type] = ReportTable(keep_report)
             for received in self.replica_reports.list_reports(part_type_id):
-                table.restore_report(received)
+                table.restore_report(received, time.time())
         return self._tables[part_type]
 
     def _list_stored_part_types(self) -> list[PartType]:
@@ -298,13 +299,16 @@ class StationReports:
                     member,
                     "GET",
                     f"/internal/part-types/{name}/station-reports",
-                    query={REPLICA_REPORTS_PARAMETER: part_type_id},
+                    query={
+                        REPLICA_REPORTS_PARAMETER: part_type_id,
+                        PEER_TIME_PARAMETER: time.time(),
+                    },
                     timeout_seconds=COPY_INTERVAL_SECONDS,
                 )
                 if self._catalog.part_types.get(name) == part_type:
                     for received in msgspec.json.decode(body, type=list[ReceivedReport]):
                         self.replica_reports.add_report(part_type_id, received, is_copy=True)
-                        self.get_table(name).restore_report(received)
+                        self.get_table(name).restore_report(received, time.time())
 
     async def copy_replica_reports(self) -> None:
         """Merge those of the storage group's other nodes, since any may become the collector."""

@@ -32,7 +32,7 @@ from refbank.server.archive.station_ledger import read_station_changes
 from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.node import Node
-from refbank.server.station_reports import REPLICA_REPORTS_PARAMETER
+from refbank.server.station_reports import PEER_TIME_PARAMETER, REPLICA_REPORTS_PARAMETER
 
 _REPORTS_PER_ITERATION = 16  # of the event loop
 
@@ -228,6 +228,8 @@ class StationApi:
 
     async def list_collected_reports(self, request: web.Request) -> web.Response:
         if part_type_id := request.query.get(REPLICA_REPORTS_PARAMETER):
-            return create_json_response(self._reports.replica_reports.list_reports(part_type_id))
+            peer_time = float(request.query[PEER_TIME_PARAMETER])
+            reports = self._reports.replica_reports.export_reports(part_type_id, peer_time)
+            return create_json_response(reports)
         table = self._reports.get_table(await self._find_part_type_name(request))
         return create_json_response(table.list_reports(time.time()))

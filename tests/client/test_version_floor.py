@@ -106,3 +106,8 @@ async def test_timeout_of_a_repeated_call_names_the_newer_versions(scorer):
     set_answers(scorer, create_overtaken_answer(scorer, 1), *[refuse_query] * 100)
     with pytest.raises(UnavailableError, match="newer versions"):
         await scorer.score_patches(np.zeros((1, 4), np.float32), ScoreQuery(), 0.05, None)
+
+
+async def test_live_part_is_repeated_more_often_than_a_long_call(scorer):
+    set_answers(scorer, *(create_overtaken_answer(scorer, v) for v in range(1, 6)), (6, "6"))
+    assert await score_batches(scorer) == 6

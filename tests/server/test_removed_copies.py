@@ -1,6 +1,7 @@
 """The cluster holds an upload that would bring a withdrawn or retracted defect back."""
 
 import itertools
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from refbank.protocol.ledger import ContributionQuery
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review import removed_rows
+from refbank.server.review.copy_rule import find_neighbors
 from refbank.server.review.removed_rows import Removal, RemovedRows
 from refbank.simulation.mixture import PROFILES, Mixture
 
@@ -141,3 +143,15 @@ def test_an_image_at_most_of_the_defects_novelty_is_held(bank):
     bank.remove_defect(bank.publish_rows("a", DEFECT), "retraction")
     with pytest.raises(HeldForReviewError):
         bank.publish_rows("b", DEFECT + 5 * np.eye(1, 16, 1, dtype=np.float32))
+
+
+def test_ordinary_rows_of_a_large_upload_are_not_compared_with_all_removed_rows(monkeypatch):
+    rng = np.random.default_rng(0)
+    live_rows, faulty_rows = rng.standard_normal((2, 4000, 16), np.float32)
+    rows = np.concatenate([DEFECT, 100 * faulty_rows])
+    removed = RemovedRows([Removal("a", range(len(rows)), True)], rows.__getitem__, live_rows)
+    monkeypatch.setattr(removed_rows, "find_neighbors", spy := Mock(wraps=find_neighbors))
+    uploaded_rows = np.concatenate([rng.standard_normal((20_000, 16), np.float32), DEFECT])
+    assert np.array_equal(removed.find_copies(UPLOAD, uploaded_rows, rows[:0]).rows, DEFECT)
+    distance_count = sum(len(call.args[0]) * len(call.args[1]) for call in spy.call_args_list)
+    assert distance_count < len(uploaded_rows) * len(rows) / 4

@@ -10,11 +10,13 @@ from numpy.typing import NDArray
 
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review.copy_rule import VARIANT_ROW_COUNT, CopyRule, find_neighbors
+from refbank.server.review.outliers import select_evenly
 from refbank.vectors import Distances, VectorIds, Vectors
 
 MAX_REMOVAL_COUNT = 1024  # of withdrawals, and of retractions: the newest ones are compared
 _MAX_READ_BYTES = 32 * 2**20
 _MAX_ROW_COUNT = 4096  # that each upload is compared with
+_FILTER_ROW_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -112,6 +114,10 @@ class RemovedRows:
         unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
         if len(unknown) == 0:
             return {}
+        # A few live rows prove that most rows of a large upload are no outliers.
+        filter_rows = select_evenly(self._live_sample, _FILTER_ROW_COUNT)
+        candidates = np.flatnonzero(find_neighbors(rows, filter_rows)[0] > self._rule.min_novelty)
+        rows = rows[candidates]
         distances, indices = find_neighbors(rows, self._rows[unknown])
         max_novelties = self._novelties[unknown[indices]] + distances
         found = np.flatnonzero(distances < self._rule.compute_radii(max_novelties))
@@ -121,7 +127,7 @@ class RemovedRows:
         )
         own_distances = find_neighbors(rows[found], np.delete(self._rows, unknown, axis=0))[0]
         found = found[(distances[found] < radii) & (own_distances >= radii)]
-        return dict(zip(found.tolist(), unknown[indices[found]].tolist(), strict=True))
+        return dict(zip(candidates[found].tolist(), unknown[indices[found]].tolist(), strict=True))
 
     def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
         """`live_rows` add to the sample. More of them never add a copy."""

@@ -1,5 +1,6 @@
 """Fixtures for the end-to-end tests of the command line and the HTTP API."""
 
+import asyncio
 import inspect
 import io
 import pickle
@@ -38,7 +39,9 @@ def pytest_pyfunc_call(pyfuncitem):
     if not inspect.iscoroutinefunction(pyfuncitem.obj):
         return None
     names = inspect.signature(pyfuncitem.obj).parameters
-    run_coroutine(pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names}))
+    test = pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names})
+    # The signal of pytest-timeout does not end a running uvloop.
+    run_coroutine(asyncio.wait_for(test, float(pyfuncitem.config.getini("timeout"))))
     return True
 
 

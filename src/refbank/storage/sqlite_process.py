@@ -52,7 +52,7 @@ class DetachedSqliteStore:
 
     async def _start_process(self, process_socket: socket.socket) -> None:
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", __name__, str(process_socket.fileno())),
+            *(sys.executable, "-P", "-m", __name__, str(process_socket.fileno())),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.DEVNULL,
             pass_fds=[process_socket.fileno()],

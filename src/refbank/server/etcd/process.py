@@ -176,7 +176,8 @@ class EtcdProcess:
         """Give a leader time to transfer its leadership, which avoids an election."""
         with contextlib.suppress(ProcessLookupError, TimeoutError):
             self._process.terminate()
-            await asyncio.wait_for(self._process.wait(), _STOP_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                await self._process.wait()
 
     async def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):

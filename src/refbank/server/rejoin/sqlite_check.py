@@ -81,7 +81,8 @@ class SqliteCheck:
                 positions[directory] = await reading
             else:  # A failed disk of another node counts as an empty one.
                 with contextlib.suppress(RefbankError, OSError):
-                    positions[directory] = await asyncio.wait_for(reading, _READ_TIMEOUT_SECONDS)
+                    async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                        positions[directory] = await reading
         return positions
 
     async def check_file(self) -> int:

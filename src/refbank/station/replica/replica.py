@@ -223,7 +223,8 @@ class StationReplica:
 
     async def _maintain_replica(self) -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._register_replica(), SHARING_TIMEOUT_SECONDS)
+            async with asyncio.timeout(SHARING_TIMEOUT_SECONDS):
+                await self._register_replica()
         for is_staged in True, False:
             try:
                 if self._subscriber.current is None:

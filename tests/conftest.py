@@ -39,9 +39,12 @@ def pytest_pyfunc_call(pyfuncitem):
     if not inspect.iscoroutinefunction(pyfuncitem.obj):
         return None
     names = inspect.signature(pyfuncitem.obj).parameters
-    test = pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names})
-    # The signal of pytest-timeout does not end a running uvloop.
-    run_coroutine(asyncio.wait_for(test, float(pyfuncitem.config.getini("timeout"))))
+
+    async def run_test():  # The signal of pytest-timeout does not end a running uvloop.
+        async with asyncio.timeout(float(pyfuncitem.config.getini("timeout"))):
+            await pyfuncitem.obj(**{name: pyfuncitem.funcargs[name] for name in names})
+
+    run_coroutine(run_test())
     return True
 
 

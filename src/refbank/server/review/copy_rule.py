@@ -16,7 +16,7 @@ from refbank.server.review.outliers import select_evenly
 from refbank.vectors import Distances, Vectors
 
 _MIN_SAMPLE_COUNT, _PROBE_COUNT = 16, 512
-_BLOCK_SIZE = 2**21  # distances in memory at one time
+_BLOCK_SIZE, _MIN_BLOCK_ROW_COUNT = 2**18, 64  # distances in memory at one time
 _MIN_OUTLIER_FACTOR = 1.5  # of the usual distance
 # Rows of a rare but normal cluster are farther apart than both of these radii.
 _USUAL_DISTANCE_SHARE, _MIN_NOVELTY_SHARE = 0.2, 0.05
@@ -25,23 +25,34 @@ _PAIR_MARGIN = 0.6  # keeps the closest isolated pair of live rows well outside 
 VARIANT_ROW_COUNT = 32  # So many similar removed rows may be a normal variant of the part.
 
 
-def find_neighbors(
-    rows: Vectors, references: Vectors, rank: int = 1
+def list_neighbors(
+    rows: Vectors, references: Vectors, count: int
 ) -> tuple[Distances, NDArray[np.intp]]:
-    """Return the distance to each row's `rank`-th nearest reference, or infinity, and its index."""
-    distances, indices = np.full(len(rows), np.inf), np.zeros(len(rows), np.intp)
-    if len(references) < rank or len(rows) == 0:
+    """Return the distances and indices of the `count` nearest references, as (rank, row)."""
+    distances, indices = np.full((count, len(rows)), np.inf), np.zeros((count, len(rows)), np.intp)
+    if len(references) == 0 or len(rows) == 0:
         return distances, indices
     center = np.median(select_evenly(references, _PROBE_COUNT), axis=0).astype(np.float64)
     centered = references - center
     half_squares = np.einsum("ij,ij->i", centered, centered) / 2
-    step = max(_BLOCK_SIZE // max(centered.shape), 1)
+    step = max(_BLOCK_SIZE // max(centered.shape), _MIN_BLOCK_ROW_COUNT)
     for start in range(0, len(rows), step):
         block = rows[part := slice(start, start + step)] - center
-        keys = half_squares - block @ centered.T
-        indices[part] = keys.argmin(1) if rank == 1 else keys.argpartition(rank - 1)[:, rank - 1]
-        distances[part] = np.linalg.norm(block - centered[indices[part]], axis=1)
+        similarities = block @ centered.T
+        similarities -= half_squares
+        for rank in range(min(count, len(references))):
+            indices[rank, part] = nearest = similarities.argmax(axis=1)
+            distances[rank, part] = np.linalg.norm(block - centered[nearest], axis=1)
+            similarities[np.arange(len(block)), nearest] = -np.inf
     return distances, indices
+
+
+def find_neighbors(
+    rows: Vectors, references: Vectors, rank: int = 1
+) -> tuple[Distances, NDArray[np.intp]]:
+    """Return the distance to each row's `rank`-th nearest reference, or infinity, and its index."""
+    distances, indices = list_neighbors(rows, references, rank)
+    return distances[-1], indices[-1]
 
 
 @dataclass(frozen=True)
@@ -61,12 +72,10 @@ class CopyRule:
             return cls()
         older, newer = np.array_split(sample, 2)
         usual = float(np.median(find_neighbors(select_evenly(newer, _PROBE_COUNT), older)[0]))
+        first, second, fourth, eighth = list_neighbors(sample, sample, 9)[0][[1, 2, 4, 8]]
         # With few degrees of freedom, distances vary widely, and rows are near by chance.
-        probes = select_evenly(sample, _PROBE_COUNT)
-        fourth, eighth = (find_neighbors(probes, sample, rank)[0] for rank in (5, 9))
         growth = min(float(np.median(eighth / np.where(fourth > 0, fourth, np.inf))), 2.0)
         min_novelty = usual * max(growth**8 / 2, _MIN_OUTLIER_FACTOR)
-        first, second = (find_neighbors(sample, sample, rank)[0] for rank in (2, 3))
         is_isolated = second > _MIN_OUTLIER_FACTOR * usual
         pair_share = float(np.min(first[is_isolated] / second[is_isolated], initial=1.0))
         return cls(

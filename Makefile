@@ -10,12 +10,12 @@ CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test test-quick test-tutorial test-conda test-alerts test-arm benchmark lint install etcd chromium clean
+.PHONY: demo test test-quick test-tutorial test-conda test-alerts test-arm benchmark lint install etcd chromium fault-tools clean
 
 demo: install
 	$(BIN)/refbank demo
 
-test: lint etcd chromium
+test: lint etcd chromium fault-tools
 	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
 
 # The tests that start no node, without the slow numerical ones.
@@ -105,6 +105,9 @@ etcd:
 
 chromium:
 	@scripts/provide-chromium .tools
+
+fault-tools:
+	@scripts/provide-fault-tools .tools
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and \

@@ -1,11 +1,14 @@
 """The short fault set. Each class is one run, so that pytest-xdist can run them in parallel."""
 
+import os
+import shutil
 import subprocess
 import sys
 
 import pytest
 
 from refbank.testing.faults.failpoint_faults import list_failpoints
+from refbank.testing.faults.process_faults import FAKETIME_LIBRARY
 from refbank.testing.faults.runner import run_faults
 from refbank.testing.faults.sandbox import can_mount_disks, get_sandbox_prefix
 from refbank.testing.faults.testbed import RunOptions
@@ -21,11 +24,24 @@ def assert_promises_hold(tmp_path, options, fault_names):
     return report
 
 
+def require_tool(name, is_installed):
+    """`make test` provides the tool, so CI must not pass without its faults."""
+    if not is_installed:
+        end_test = pytest.fail if os.environ.get("REFBANK_REQUIRE_FAULT_TOOLS") else pytest.skip
+        end_test(f"needs {name}; run `make fault-tools`, and add .tools/bin to PATH")
+
+
+def require_sandbox():
+    """The probe does not use `Network`, so that a bug there fails instead of skipping."""
+    require_tool("nft", shutil.which("nft"))
+    probe = "ip link add type veth && ip link add type bridge && nft add table ip probe"
+    command = ["env", *get_sandbox_prefix(), "sh", "-c", probe]
+    if (result := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
+        pytest.skip(f"this machine provides no private network: {result.stderr}")
+
+
 def assert_promises_hold_in_sandbox(tmp_path, seed, fault_names, node_count=5):
-    probe = "from refbank.testing.faults.sandbox import *; n = Network(); n.add_host('probe')"
-    command = [*get_sandbox_prefix(), sys.executable, "-c", f"{probe}; n.heal_partitions()"]
-    if subprocess.run(["env", *command], capture_output=True).returncode != 0:
-        pytest.skip("needs setpriv, unshare, nsenter, ip, nft and permission to create namespaces")
+    require_sandbox()
     result = subprocess.run(
         [
             *(sys.executable, "-m", "refbank.testing.faults", "campaign", tmp_path),
@@ -131,6 +147,18 @@ class TestSnapshotsAndWithdrawals:
         assert_promises_hold(tmp_path, RunOptions(seed=15, node_count=3), fault_names)
 
 
+class TestClocks:
+    def test_promises_hold(self, tmp_path):
+        require_tool("faketime", FAKETIME_LIBRARY)
+        assert_promises_hold(tmp_path, RunOptions(seed=16, node_count=3), ["jump_clocks"])
+
+
+class TestChangedMembership:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["restore_disk_of_earlier_membership", "kill@station-after-renumbering"]
+        assert_promises_hold(tmp_path, RunOptions(seed=17, node_count=3), fault_names)
+
+
 class TestStationReplicas:
     def test_promises_hold(self, tmp_path):
         fault_names = [
@@ -184,6 +212,6 @@ class TestDiskRegressions:
 
 
 def test_failpoints_of_a_rejoin_get_a_node_with_an_empty_disk():
-    """Otherwise no process reaches them, and their faults are skipped with only a warning."""
+    """Otherwise no process reaches them."""
     names = {failpoint.name for failpoint in list_failpoints() if failpoint.is_in_rejoin}
     assert names >= {"admission-after-boot-record", "rejoin-after-repair", "rejoin-after-learner"}

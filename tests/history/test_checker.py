@@ -155,7 +155,9 @@ class ModelCluster:
             **PART_TYPE,
         )
 
-    def restore_backup(self, version, entry_count, first_version=100, version_before_backup=None):
+    def restore_backup(
+        self, version, entry_count, first_version=100, version_before_backup=None, **fields
+    ):
         self.head, self.next_version = version, first_version
         del self.entries[entry_count:]
         self.record_event(
@@ -163,6 +165,7 @@ class ModelCluster:
             version_before_backup=version_before_backup or version,
             backup_version=version,
             first_version=first_version,
+            **fields,
             **PART_TYPE,
         )
 
@@ -423,6 +426,41 @@ def test_publication_may_wait_for_a_majority(cluster):
     assert check_history(cluster.events).violations == []
 
 
+def refuse_scores(cluster, count, can_fail_over=True, is_cluster_up=True):
+    for _ in range(count):
+        started_at = cluster.now
+        if is_cluster_up:
+            cluster.read_head()
+        fields = {"session": "camera", "reason": "no replica", "can_fail_over": can_fail_over}
+        cluster.record_event(events.Refusal, started_at=started_at, **fields, **PART_TYPE)
+
+
+def test_scoring_outage_while_nodes_answer(cluster):
+    refuse_scores(cluster, 27)
+    cluster.score_patches()
+    cluster.assert_caught("P5", "could not score for 28 s")
+
+
+def test_scoring_may_stop_briefly_or_without_nodes(cluster):
+    for _ in range(2):
+        refuse_scores(cluster, 15)
+        cluster.score_patches()
+    refuse_scores(cluster, 100, is_cluster_up=False)
+    refuse_scores(cluster, 100, can_fail_over=False)
+    assert check_history(cluster.events).violations == []
+
+
+def test_unmatched_retraction_that_applies_one_version_late(cluster):
+    call = {"contribution_id": "c6", "is_acknowledged": True, "is_unmatched": True}
+    cluster.record_event(events.RetractionCall, **call, **PART_TYPE)
+    assert check_history(cluster.events).violations == []
+    cluster.submit_contribution()
+    cluster.publish_version()
+    cluster.entries[6] = replace(cluster.entries[6], is_retracted=True)
+    cluster.publish_version()
+    cluster.assert_caught("P1", "version=4 ignores the unmatched retraction of c6")
+
+
 def test_incomplete_history_does_not_pass(cluster):
     cluster.replace_event(cluster.score_patches(), version=4, digest="d4")
     cluster.assert_caught("history", "no snapshot")
@@ -457,6 +495,28 @@ class TestRestore:
             cluster.publish_version()
             cluster.score_patches()
         assert check_history(cluster.events).violations == []
+
+    @pytest.mark.parametrize("removal", ["retraction", "withdrawal"])
+    def test_only_a_removal_after_the_start_of_the_backup_may_be_lost(self, cluster, removal):
+        entries, before = list(cluster.entries), cluster.now
+        if removal == "retraction":
+            cluster.retract_contribution(0)
+        else:
+            cluster.withdraw_rows((0, 5))
+        cluster.publish_version()
+        cluster.entries, after = entries, cluster.now
+        cluster.restore_backup(3, 6, backup_started_at=before)
+        restore = cluster.events[-1]
+        cluster.publish_version()
+        assert check_history(cluster.events).violations == []
+        cluster.replace_event(restore, backup_started_at=after)
+        cluster.assert_caught("P1", f"the {removal} of")
+
+    def test_snapshot_loses_a_pending_contribution(self, cluster):
+        cluster.submit_contribution()
+        cluster.restore_backup(3, 6, backup_started_at=cluster.now, keeps_reviews=True)
+        cluster.publish_version()
+        cluster.assert_caught("P1", "contribution c6 is missing")
 
     def test_contribution_of_the_backup_is_dropped(self, cluster):
         cluster.restore_backup(2, 3)

@@ -13,9 +13,9 @@ RANK, MAX_INCREASE = 2, 0.001
 
 
 class ModelLine(ModelCluster):
-    def compute_threshold(self, version):
+    def compute_threshold(self, version, rank=RANK):
         matrix = compute_distance_matrix(PARTS.reshape(-1, DIMENSION), self.banks[version][1])
-        return float(np.sort(matrix.min(axis=1).reshape(len(PARTS), -1).max(axis=1))[-RANK])
+        return float(np.sort(matrix.min(axis=1).reshape(len(PARTS), -1).max(axis=1))[-rank])
 
     def record_verdict(self, **fields):
         identity = {"station_id": "camera", "process_id": 1, "started_at": self.now + 0.5}
@@ -82,6 +82,17 @@ def test_replica_that_lacks_rows(line):
 def test_threshold_of_another_version(line):
     line.judge_part(3, threshold=line.compute_threshold(2))
     line.assert_caught("P2", "has threshold")
+
+
+def test_threshold_omits_the_defective_calibration_part_and_no_other(line):
+    held_out, parts = line.events[0], np.concatenate([PARTS, 100 + PARTS[:1]])
+    line.replace_event(held_out, parts=pack_array(parts), defective_indices=(len(PARTS),))
+    line.judge_part(3)
+    assert check_history(line.events).violations == []
+    for rank in (RANK - 1, RANK + 2):
+        line.events.pop()
+        line.judge_part(3, threshold=line.compute_threshold(3, rank))
+        line.assert_caught("P2", "has threshold")
 
 
 def test_cap_only_lowers_a_threshold(line):

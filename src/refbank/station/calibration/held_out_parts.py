@@ -117,7 +117,11 @@ class HeldOutParts:
         order = included[np.argsort(-np.maximum.reduceat(self._bounds, self._starts)[included])]
         rank = self._compute_rank()
         return [
-            np.resize(self._starts[i] + np.argsort(-bounds[i]), _SAMPLE_PATCHES_PER_PART).tolist()
+            # Equal patches would fill the sample of a part.
+            np.resize(
+                self._starts[i] + np.unique(-bounds[i], return_index=True)[1],
+                _SAMPLE_PATCHES_PER_PART,
+            ).tolist()
             for i in order[
                 : max(rank + _SAMPLE_SPARE_PART_COUNT, count_required_scores(len(order), rank))
             ]

@@ -144,6 +144,8 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         (_PORTABLE_FAULTS, True),
         ([review_faults.break_camera], True),
         ([snapshot_faults.restore_snapshots_of_all_nodes, pack_faults.damage_packs], is_current),
+        ([snapshot_faults.restore_snapshots_with_pending_writes], is_current),
+        ([membership_faults.restore_disk_of_earlier_membership], is_current),
         (_OPERATOR_FAULTS, is_current),
         (_NODE_ROW_FAULTS, is_current),
         (_ETCD_FAULTS, has_etcd),

@@ -48,7 +48,7 @@ def replace_content(directory: Path, backup_directory: Path | None = None) -> No
         run_command("sync", "--file-system", directory)
 
 
-def _back_up_disk(testbed: FaultTestbed, index: int) -> Path:
+def back_up_disk(testbed: FaultTestbed, index: int) -> Path:
     """Copy a running node's directory at one instant, like a volume snapshot."""
     backup_directory = testbed.directory / f"node-{index}.backup"
     testbed.cluster.pause_node(index)
@@ -94,7 +94,7 @@ def kill_all_during_rejoin(testbed: FaultTestbed) -> None:
 
 
 def restore_disks(testbed: FaultTestbed) -> None:
-    backups = {index: _back_up_disk(testbed, index) for index in testbed.choose_minority()}
+    backups = {index: back_up_disk(testbed, index) for index in testbed.choose_minority()}
     testbed.expect_publishing()
     testbed.expect_recovery()
     testbed.kill_nodes(list(backups))
@@ -112,7 +112,7 @@ def form_stale_majority(testbed: FaultTestbed) -> None:
     """
     lagging = testbed.choose_nodes(compute_max_minority(len(testbed.voters)))
     target, observer, *others = testbed.list_other_nodes(lagging)
-    backup_directory = _back_up_disk(testbed, target) if testbed.rng.random() < 0.5 else None
+    backup_directory = back_up_disk(testbed, target) if testbed.rng.random() < 0.5 else None
     logger.info("target %d has backup %s; observer %d", target, backup_directory, observer)
     testbed.kill_nodes(lagging)
     testbed.expect_publishing()

@@ -7,6 +7,7 @@ import logging
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -152,9 +153,9 @@ def _write_current_members(testbed: FaultTestbed) -> None:
 
 
 def _record_restore(
-    testbed: FaultTestbed, backup_directory: Path, versions: dict[str, int]
+    testbed: FaultTestbed, backup_directory: Path, versions: dict[str, int], started_at: float
 ) -> None:
-    """`versions` are the heads from before the backup."""
+    """`versions` are the heads from before the backup, which began at `started_at`."""
     with (
         create_unrecorded_client(testbed, testbed.voters, testbed.cluster.admin_token) as client,
         audit.require_success("restore", "listing the manifests"),
@@ -165,6 +166,7 @@ def _record_restore(
                 part_type=name,
                 version_before_backup=versions[name],
                 backup_version=entry.version,
+                backup_started_at=started_at,
                 first_version=min(
                     m.version for m in client.list_manifests(name) if m.version > entry.version
                 ),
@@ -204,6 +206,7 @@ def restore_with_surviving_nodes(testbed: FaultTestbed) -> None:
         with audit.require_success("restore", "reading the heads"):
             versions = {p.name: testbed.client.get_manifest(p.name).version for p in PART_TYPES}
             issued = testbed.client.create_credential("reader", "former-employee")
+        started_at = time.monotonic()
         _run_command(testbed, "backup", directory)
         testbed.expect_publishing()
         testbed.sleep_randomly(4.0)
@@ -226,7 +229,7 @@ def restore_with_surviving_nodes(testbed: FaultTestbed) -> None:
             cluster.wait_until_ready(testbed.voters)
             revocation = f"--revoke={issued.credential.credential_id}"
             _run_command(testbed, "restore", directory, "--keep-credentials", revocation)
-            _record_restore(testbed, directory, versions)
+            _record_restore(testbed, directory, versions, started_at)
 
             with audit.require_success("restore", "reading a head"):
                 long_lived_client.get_manifest(PART_TYPES[0].name, timeout_seconds=_TIMEOUT_SECONDS)

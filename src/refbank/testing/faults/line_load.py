@@ -24,7 +24,8 @@ from refbank.testing.history import HistoryWriter, events
 from refbank.vectors import Vectors
 
 DEFECT = np.full((1, COLOCATED.dimension), 10.0, np.float32)  # in some parts, and some versions
-FALSE_REJECT_RATE, THRESHOLD_RANK = 0.3, 3
+FALSE_REJECT_RATE, THRESHOLD_RANK = 0.26, 2  # with up to three of the ten parts set aside
+DEFECTIVE_PART_INDEX = 9
 MAX_THRESHOLD_INCREASE = 1.0
 _PATCH_COUNTS = (4, 4, 40)
 _INSPECTING_THREAD_COUNT = 2
@@ -50,7 +51,9 @@ class LineConfig(msgspec.Struct, frozen=True, kw_only=True):
 
 def select_held_out_parts(normal_patches: Vectors) -> Vectors:
     """Return so few that a station's sample holds all, and its threshold is always exact."""
-    return normal_patches[:36].reshape(9, 4, -1)
+    parts = normal_patches[:40].reshape(10, 4, -1).copy()
+    parts[DEFECTIVE_PART_INDEX, 0] = -DEFECT
+    return parts
 
 
 def _inspect_part(
@@ -130,13 +133,10 @@ def run_line(config: LineConfig) -> None:
         threading.Thread(target=_inspect_forever, args=arguments, daemon=True).start()
     while station.get_state().calibration is None:
         try:
-            # The checker recomputes each threshold from all of these parts.
             parts = list(select_held_out_parts(normal_patches))
             # Repeated patches keep the score, and let the largest inspected parts pass.
-            parts[0] = np.resize(parts[0], (max(_PATCH_COUNTS), COLOCATED.dimension))
-            station.calibrate_threshold(
-                parts, FALSE_REJECT_RATE, exclude_outliers=False, allow_young_bank=True
-            )
+            parts[:3] = (np.resize(p, (max(_PATCH_COUNTS), COLOCATED.dimension)) for p in parts[:3])
+            station.calibrate_threshold(parts, FALSE_REJECT_RATE, allow_young_bank=True)
         except (RefbankError, OSError) as error:
             logger.warning("the calibration failed: %r", error)
             time.sleep(1.0)

@@ -176,6 +176,7 @@ class LinePc:
                 parts=events.pack_array(line_load.select_held_out_parts(patches)),
                 rank=line_load.THRESHOLD_RANK,
                 max_increase=line_load.MAX_THRESHOLD_INCREASE,
+                defective_indices=(line_load.DEFECTIVE_PART_INDEX,),
             )
         )
 

@@ -9,7 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from refbank.quorum import compute_max_minority
 from refbank.testing.faults import audit
-from refbank.testing.faults.disk_faults import keep_disks_full, restart_with_empty_disks
+from refbank.testing.faults.disk_faults import (
+    back_up_disk,
+    keep_disks_full,
+    replace_content,
+    restart_with_empty_disks,
+)
 from refbank.testing.faults.network_faults import list_hosts, open_network, separate_hosts
 from refbank.testing.faults.part_types import PART_TYPES, SPREAD
 from refbank.testing.faults.testbed import FaultTestbed
@@ -61,6 +66,25 @@ def add_and_remove_voter(testbed: FaultTestbed) -> None:
     _add_node(testbed, is_voting=True)
     _remove_node(testbed, testbed.choose_nodes(1)[0])
     _update_endpoints(testbed)
+
+
+def restore_disk_of_earlier_membership(testbed: FaultTestbed) -> None:
+    """A disk returns that lacks one voter and names a removed one. A majority then needs it."""
+    restored, removed = testbed.choose_nodes(2)
+    backup_directory = back_up_disk(testbed, restored)
+    added = _add_node(testbed, is_voting=True)
+    _remove_node(testbed, removed)
+    _update_endpoints(testbed)
+    testbed.kill_nodes([restored])
+    replace_content(testbed.cluster.get_data_directory(restored), backup_directory)
+    testbed.start_nodes([restored])
+    testbed.expect_recovery()
+    absent = testbed.list_other_nodes([restored, added])[
+        : compute_max_minority(len(testbed.voters))
+    ]
+    testbed.kill_nodes(absent)
+    testbed.expect_publishing()
+    testbed.start_nodes(absent)
 
 
 def _kill_all_during_call(testbed: FaultTestbed, call: Callable[..., None]) -> None:

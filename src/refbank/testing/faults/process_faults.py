@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -18,7 +19,8 @@ from refbank.testing.faults.part_types import PART_TYPES, SPREAD
 from refbank.testing.faults.startup_code import install_startup_code
 from refbank.testing.faults.testbed import FaultTestbed, repeat_in_background
 
-FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+_FAKETIME_PREFIX = Path(shutil.which("faketime") or "/usr/bin/faketime").resolve().parents[1]
+FAKETIME_LIBRARY = next(_FAKETIME_PREFIX.glob("lib/*/faketime/libfaketimeMT.so.1"), None)
 # Under libfaketime 0.9.10, `time.sleep` fails with EINVAL.
 _SLEEP_REPLACEMENT = "import select, time\ntime.sleep = lambda s: select.select([], [], [], s)\n"
 

@@ -22,17 +22,24 @@ from refbank.testing.history import Report, check_history, events, read_history
 
 REPORT_NAME = "report.json"
 _UPGRADE_FAULT_NAME = "restart_in_turn"
+_MEMBERSHIP_CHANGE_NAMES = ("add_and_remove_voter", "replace_dead_node")
+_FAULTS_PER_MEMBERSHIP = 9
 _FAULTS_OF_UPGRADED_NODES = {"restore_cluster_under_line", "restore_with_surviving_nodes"}
 
 logger = logging.getLogger(__name__)
 
 
 def draw_fault_names(options: RunOptions, fault_count: int) -> list[str]:
-    """Return a seeded sequence in which no fault repeats before all others have occurred."""
+    """Return a seeded sequence in which no fault repeats before all others have occurred.
+
+    Changes of the membership are the exception: one follows every _FAULTS_PER_MEMBERSHIP faults.
+    """
     names, rng = sorted(list_faults(options)), random.Random(options.seed)
     drawn: list[str] = []
     while len(drawn) < fault_count:
         drawn += rng.sample(names, len(names))
+    for index in range(_FAULTS_PER_MEMBERSHIP, fault_count, _FAULTS_PER_MEMBERSHIP + 1):
+        drawn.insert(index, rng.choice(_MEMBERSHIP_CHANGE_NAMES))
     return drawn[:fault_count]
 
 
@@ -67,8 +74,10 @@ def _inject_faults(testbed: FaultTestbed, options: RunOptions, fault_names: Sequ
         try:
             faults[name](testbed)
             testbed.expect_recovery()
-        except FailpointNotReachedError:
-            logger.warning("%s was not reached, and does not count", name)
+        except FailpointNotReachedError as error:
+            description = f"fault {index} ({name}): no process reached the failpoint {error}"
+            logger.error("%s", description)
+            testbed.history.record_event(events.Failure(promise="history", description=description))
             testbed.expect_recovery()
         except audit.PromiseError as error:
             description = f"fault {index} ({name}): {error.event.description}"

@@ -21,10 +21,31 @@ from refbank.testing.faults.part_types import PART_TYPES, WorkloadPartType
 from refbank.testing.faults.sandbox import run_command
 from refbank.testing.faults.testbed import FaultTestbed
 from refbank.testing.history import events
+from refbank.vectors import Vectors
 
 _TIMEOUT_SECONDS = audit.LIVENESS_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
+
+
+def _submit_vectors(testbed: FaultTestbed, name: str, station_id: str, vectors: Vectors) -> Receipt:
+    return testbed.client.submit_contribution(
+        name,
+        vectors,
+        station_id=station_id,
+        sequence=1,
+        skip_review=True,
+        timeout_seconds=_TIMEOUT_SECONDS,
+    )
+
+
+def _retract_contribution(testbed: FaultTestbed, receipt: Receipt) -> None:
+    testbed.client.retract_contribution(
+        receipt.part_type,
+        receipt.contribution_id,
+        reason="fault test",
+        timeout_seconds=_TIMEOUT_SECONDS,
+    )
 
 
 class _Witness:
@@ -33,19 +54,15 @@ class _Witness:
     Its calls are not recorded: it reads heads that have gone back, as any client would.
     """
 
-    def __init__(self, testbed: FaultTestbed, part_type: WorkloadPartType) -> None:
+    def __init__(
+        self, testbed: FaultTestbed, part_type: WorkloadPartType, *, must_run: bool
+    ) -> None:
         self._testbed, self.part_type = testbed, part_type
         self._station_id = f"witness-{testbed.rng.getrandbits(32):08x}"
         self._is_local, self.keeps_running = (testbed.rng.random() < 0.5 for _ in range(2))
+        self.keeps_running |= must_run
         self._vectors = part_type.sample_vectors(np.random.default_rng(), 3)
-        self.receipt: Receipt = testbed.client.submit_contribution(
-            part_type.name,
-            self._vectors,
-            station_id=self._station_id,
-            sequence=1,
-            skip_review=True,
-            timeout_seconds=_TIMEOUT_SECONDS,
-        )
+        self.receipt = _submit_vectors(testbed, part_type.name, self._station_id, self._vectors)
         self._resources = contextlib.ExitStack()
 
     def open_station(self) -> None:
@@ -89,8 +106,19 @@ def _read_heads(client: Client) -> dict[str, int]:
     }
 
 
-def _take_snapshot(testbed: FaultTestbed, directory: Path) -> dict[str, int]:
-    """Return the heads. Nothing is pending, so the restored nodes publish nothing by themselves."""
+def _add_pending_writes(testbed: FaultTestbed) -> None:
+    """Acknowledge uploads and retractions, which the snapshot has only in its ledger's tail."""
+    for part_type in PART_TYPES:
+        for is_retracted in (True, False):
+            station_id = f"pending-{testbed.rng.getrandbits(32):08x}"
+            vectors = part_type.sample_vectors(np.random.default_rng(), 3)
+            receipt = _submit_vectors(testbed, part_type.name, station_id, vectors)
+            if is_retracted:
+                _retract_contribution(testbed, receipt)
+
+
+def _drain_pending_writes(testbed: FaultTestbed) -> None:
+    """Stop the load, and publish everything. Restored nodes then publish nothing by themselves."""
 
     def list_pending() -> list[str]:
         statuses = testbed.client.get_status(timeout_seconds=_TIMEOUT_SECONDS).part_types
@@ -103,7 +131,9 @@ def _take_snapshot(testbed: FaultTestbed, directory: Path) -> dict[str, int]:
     testbed.kill_plants()
     audit.publish_probes(testbed.client)
     audit.wait_until_resolved("P5", list_pending)
-    versions = _read_heads(testbed.client)
+
+
+def _take_snapshot(testbed: FaultTestbed, directory: Path) -> None:
     (directory / "shared").mkdir(parents=True)
     with _pause_all_nodes(testbed):
         for index in testbed.nodes:
@@ -113,7 +143,6 @@ def _take_snapshot(testbed: FaultTestbed, directory: Path) -> dict[str, int]:
         for path in testbed.cluster.directory.path.glob("metadata*"):
             run_command("cp", "-a", path, directory / "shared")
     testbed.start_plants()
-    return versions
 
 
 def _restore_snapshot(testbed: FaultTestbed, directory: Path) -> None:
@@ -144,7 +173,14 @@ def _expect_stop(testbed: FaultTestbed, client: Client, versions: dict[str, int]
         raise audit.PromiseError("P2", f"the heads are {heads} after a snapshot of {versions}")
 
 
-def _recover_cluster(testbed: FaultTestbed, client: Client, versions: dict[str, int]) -> None:
+def _recover_cluster(
+    testbed: FaultTestbed,
+    client: Client,
+    earlier_versions: dict[str, int],
+    versions: dict[str, int],
+    started_at: float,
+) -> None:
+    """The snapshot has `versions`. It began at `started_at`, after a read of `earlier_versions`."""
     testbed.kill_nodes(testbed.nodes)
     epoch = run_recovery(testbed, *testbed.choose_nodes(1)).epoch
     testbed.start_nodes(testbed.nodes)
@@ -154,10 +190,11 @@ def _recover_cluster(testbed: FaultTestbed, client: Client, versions: dict[str, 
     for name, version in versions.items():
         restore = events.Restore(
             part_type=name,
-            version_before_backup=version,
+            version_before_backup=earlier_versions[name],
             backup_version=version,
             first_version=epoch,
             keeps_reviews=True,
+            backup_started_at=started_at,
         )
         testbed.history.record_event(restore)
         testbed.restores.append(restore)
@@ -165,7 +202,7 @@ def _recover_cluster(testbed: FaultTestbed, client: Client, versions: dict[str, 
         plant.directory.write_first_version(epoch)
 
 
-def restore_snapshots_of_all_nodes(testbed: FaultTestbed) -> None:
+def _restore_all_nodes(testbed: FaultTestbed, *, has_pending_writes: bool) -> None:
     """Each part type has a witness, which keeps running or opens later, on either path.
 
     The plants return after the recovery, with their disks and their lost contributions.
@@ -173,20 +210,21 @@ def restore_snapshots_of_all_nodes(testbed: FaultTestbed) -> None:
     directory = testbed.directory / f"snapshot-{testbed.rng.getrandbits(32):08x}"
     client = create_unrecorded_client(testbed, testbed.nodes, testbed.cluster.admin_token)
     with client, contextlib.ExitStack() as stack, audit.require_success("P2", "the rollback"):
-        witnesses = [_Witness(testbed, part_type) for part_type in PART_TYPES]
-        versions = _take_snapshot(testbed, directory)
+        witnesses = [_Witness(testbed, p, must_run=has_pending_writes) for p in PART_TYPES]
+        if not has_pending_writes:
+            _drain_pending_writes(testbed)
+        earlier_versions = _read_heads(testbed.client)
+        if has_pending_writes:
+            _add_pending_writes(testbed)
+        started_at = time.monotonic()
+        _take_snapshot(testbed, directory)
         for witness in witnesses:
             stack.callback(witness.close)
             witness.open_station()
         testbed.expect_publishing()
         testbed.sleep_randomly(4.0)
         for receipt in (witness.receipt for witness in witnesses):
-            testbed.client.retract_contribution(
-                receipt.part_type,
-                receipt.contribution_id,
-                reason="fault test",
-                timeout_seconds=_TIMEOUT_SECONDS,
-            )
+            _retract_contribution(testbed, receipt)
 
         # The checker needs the versions that are about to be lost.
         testbed.kill_plants()
@@ -196,17 +234,27 @@ def restore_snapshots_of_all_nodes(testbed: FaultTestbed) -> None:
             witness.wait_for_version(lost_versions[witness.part_type.name])
             if not witness.keeps_running:
                 witness.close()
-        logger.info("going back from %s to %s", lost_versions, versions)
+        logger.info("going back from %s to %s", lost_versions, earlier_versions)
         with testbed.allow_lost_quorum():
             _restore_snapshot(testbed, directory)
-            _read_heads(client)
+            heads = _read_heads(client)
+            versions = heads if has_pending_writes else earlier_versions
             for witness in (witness for witness in witnesses if not witness.keeps_running):
                 witness.open_station()
             _expect_stop(testbed, client, versions)
-            _recover_cluster(testbed, client, versions)
+            _recover_cluster(testbed, client, earlier_versions, versions, started_at)
         testbed.start_plants()
         for receipt in (witness.receipt for witness in witnesses):
             client.wait_until_retracted(
                 receipt.part_type, receipt.contribution_id, _TIMEOUT_SECONDS
             )
     testbed.expect_publishing()
+
+
+def restore_snapshots_of_all_nodes(testbed: FaultTestbed) -> None:
+    _restore_all_nodes(testbed, has_pending_writes=False)
+
+
+def restore_snapshots_with_pending_writes(testbed: FaultTestbed) -> None:
+    """The snapshot is taken under load. Only running witnesses can prevent a reused number."""
+    _restore_all_nodes(testbed, has_pending_writes=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -100,7 +101,6 @@ class StationLoad:
         self._station = plant.open_station(create_client())
         self._suspect_client = create_client()
         self._suspect_station = plant.open_station(self._suspect_client, "suspect")
-        self._suspect_sequence = 0
         self._withdrawing_station = plant.open_station(create_client(), "withdrawing")
 
     def sync_station(self, rng: np.random.Generator) -> None:
@@ -112,21 +112,26 @@ class StationLoad:
                 parts, 0.1, allow_young_bank=True, timeout_seconds=CALL_TIMEOUT_SECONDS
             )
 
+    def _take_sequence(self, rng: np.random.Generator, sequence: int) -> None:
+        """A sync skips the sequences in the ledger, so only a later upload makes it renumber."""
+        self._suspect_client.before_submission = None
+        with contextlib.suppress(ConflictError, HeldForReviewError):
+            self._suspect_client.submit_contribution(
+                INSPECTED.name,
+                INSPECTED.sample_vectors(rng, 1),
+                station_id=self._suspect_station.station_id,
+                sequence=sequence,
+                timeout_seconds=CALL_TIMEOUT_SECONDS,
+            )
+
     def sync_suspect_station(self, rng: np.random.Generator) -> None:
         """Sync a station whose sequences are often taken, and whose uploads get retracted."""
         station, client = self._suspect_station, self._suspect_client
         station.add_approved_patches(rng.normal(0.0, 1.0, (3, INSPECTED.dimension)))
+        client.before_submission = None
         if rng.random() < 0.5:
-            with contextlib.suppress(ConflictError, HeldForReviewError):
-                client.submit_contribution(
-                    INSPECTED.name,
-                    INSPECTED.sample_vectors(rng, 1),
-                    station_id=station.station_id,
-                    sequence=self._suspect_sequence + 1,
-                    timeout_seconds=CALL_TIMEOUT_SECONDS,
-                )
+            client.before_submission = functools.partial(self._take_sequence, rng)
         for receipt in station.sync_contributions(timeout_seconds=CALL_TIMEOUT_SECONDS):
-            self._suspect_sequence = max(self._suspect_sequence, receipt.sequence)
             client.retract_contribution(
                 INSPECTED.name,
                 receipt.contribution_id,

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from refbank.testing.history import (
     geometry_checks,
     ledger_checks,
+    outage_checks,
     restore_checks,
     review_checks,
     verdict_checks,
@@ -45,6 +46,7 @@ class Report:
     verdict_counts: dict[str, int] = field(default_factory=dict)  # of the line PC
     max_greedy_ratio: float = 0.0
     max_publication_delay_seconds: float = 0.0
+    max_scoring_outage_seconds: int = 0
 
 
 def _check_banks(history: PartTypeHistory, report: Report) -> Iterator[Violation]:
@@ -97,6 +99,15 @@ def _check_period(
             yield Violation("P5", f"{name} was unpublished for {delay:.0f} s despite a majority")
 
 
+def _check_outages(events: Sequence[PartTypeEvent], report: Report) -> Iterator[Violation]:
+    for session, seconds in outage_checks.measure_outages(events).items():
+        report.max_scoring_outage_seconds = max(report.max_scoring_outage_seconds, seconds)
+        if seconds > outage_checks.MAX_OUTAGE_SECONDS:
+            yield Violation(
+                "P5", f"{session} could not score for {seconds} s, while nodes answered"
+            )
+
+
 def check_history(
     events: Sequence[Event], publication_limit_seconds: float = PUBLICATION_LIMIT_SECONDS
 ) -> Report:
@@ -123,6 +134,7 @@ def check_history(
             *version_checks.check_monotonicity(history),
             *restore_checks.check_restores(history),
             *verdict_checks.check_verdicts(history),
+            *_check_outages(part_type_events, report),
         ]
         for period in restore_checks.split_periods(part_type_events):
             violations += _check_period(period, quorum_changes, publication_limit_seconds, report)

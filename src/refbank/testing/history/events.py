@@ -98,6 +98,9 @@ class RetractionCall(_Event, frozen=True, kw_only=True):
     part_type: str
     contribution_id: str
     is_acknowledged: bool
+    is_unmatched: bool = (
+        False  # acknowledged without the contribution, to which it must apply later
+    )
 
 
 class WithdrawalCall(_Event, frozen=True, kw_only=True):
@@ -166,6 +169,8 @@ class HeldOutParts(_Event, frozen=True, kw_only=True):
     parts: bytes  # (part, patch, dimension)
     rank: int
     max_increase: float
+    # With any, the stations set outliers aside, and must include these parts.
+    defective_indices: tuple[int, ...] = ()
 
 
 class ReplicaLoss(_Event, frozen=True, kw_only=True):
@@ -177,12 +182,13 @@ class ReplicaLoss(_Event, frozen=True, kw_only=True):
 
 
 class Refusal(_Event, frozen=True, kw_only=True):
-    """A score request that ended with UnavailableError; for diagnosis only."""
+    """A score request that ended with UnavailableError."""
 
     part_type: str
     session: str
     started_at: float
     reason: str
+    can_fail_over: bool = False  # It names no version, and its client knows several nodes.
 
 
 class ManifestRead(_Event, frozen=True, kw_only=True):
@@ -231,6 +237,7 @@ class Restore(_Event, frozen=True, kw_only=True):
     backup_version: int
     first_version: int  # the one that follows `backup_version`
     keeps_reviews: bool = False  # The backup is a snapshot of all nodes, with their rejections.
+    backup_started_at: float = 0.0  # The backup has the removals that were acknowledged before.
 
     @property
     def last_version(self) -> int:

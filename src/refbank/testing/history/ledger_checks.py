@@ -113,7 +113,7 @@ def _list_obligations(history: PartTypeHistory) -> list[tuple[str, float, set[in
         versions = history.listing_versions[event.receipt.contribution_id]
         obligations.setdefault(name, (name, event.recorded_at, versions))
     for call in history.list_events(RetractionCall):
-        if call.is_acknowledged:
+        if call.is_acknowledged and not call.is_unmatched:
             name = f"the retraction of {call.contribution_id}"
             versions = history.retracted_versions[call.contribution_id]
             obligations.setdefault(name, (name, call.recorded_at, versions))
@@ -144,6 +144,11 @@ def check_inclusion(history: PartTypeHistory) -> Iterator[Violation]:
             )
         elif is_complete and history.last_version not in versions:
             yield Violation("P1", f"{name} is missing from the last version={history.last_version}")
+    for key in {c.contribution_id for c in history.list_events(RetractionCall) if c.is_unmatched}:
+        if versions := history.listing_versions[key] - history.retracted_versions[key]:
+            yield Violation(
+                "P1", f"version={min(versions)} ignores the unmatched retraction of {key}"
+            )
     for event in history.list_events(Publication):
         first_version = min(history.listing_versions[event.contribution_id], default=None)
         if event.version in history.snapshots and first_version != event.version:

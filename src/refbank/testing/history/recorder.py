@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal
 
 import numpy as np
@@ -41,6 +41,8 @@ class RecordingClient(Client):
     ) -> None:
         super().__init__(endpoints, token, **options)
         self._record_event = history.record_event
+        self.before_submission: Callable[[int], None] | None = None  # gets the upload's sequence
+        self._has_several_endpoints = len(endpoints) > 1
         self._session = f"client-{uuid.uuid4().hex[:8]}"
 
     def _record_review_call(
@@ -68,6 +70,8 @@ class RecordingClient(Client):
     def submit_contribution(
         self, part_type: str, vectors: ArrayLike, *, station_id: str, sequence: int, **options: Any
     ) -> Receipt:
+        if self.before_submission is not None:
+            self.before_submission(sequence)
         rows = _flatten_to_rows(vectors)
         identity: dict[str, Any] = {"station_id": station_id, "sequence": sequence}
         self._record_event(
@@ -151,8 +155,8 @@ class RecordingClient(Client):
         identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
         self._record_event(events.RetractionCall(is_acknowledged=False, **identity))
         record = super().retract_contribution(part_type, contribution_id, **options)
-        if isinstance(record, ContributionRecord):
-            self._record_event(events.RetractionCall(is_acknowledged=True, **identity))
+        identity["is_unmatched"] = isinstance(record, UnmatchedRetraction)
+        self._record_event(events.RetractionCall(is_acknowledged=True, **identity))
         return record
 
     def withdraw_rows(
@@ -186,7 +190,10 @@ class RecordingClient(Client):
         try:
             result = super().score_patches(part_type, patches, **options)
         except UnavailableError as error:
-            self._record_event(events.Refusal(reason=str(error), **call))
+            can_fail_over = self._has_several_endpoints and options.get("version") is None
+            self._record_event(
+                events.Refusal(reason=str(error), can_fail_over=can_fail_over, **call)
+            )
             raise
         excluded_ids = options.get("excluded_vector_ids")
         self._record_event(

@@ -9,6 +9,8 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from refbank.testing.history.events import (
     Acknowledgement,
     ManifestRead,
@@ -48,7 +50,21 @@ def _list_surviving_events(
                 return event.first_version <= version
         return isinstance(event, Submission | ResizeCall)
 
-    return [event for event in events if is_surviving(event)]
+    # The backup's unpublished writes bind the restored cluster from its start.
+    writes: list[PartTypeEvent] = []
+    for event in (e for e in events if e.recorded_at < restore.backup_started_at):
+        match event:
+            case RetractionCall(is_acknowledged=True):
+                is_unmatched = event.contribution_id not in listed_ids
+                writes.append(replace(event, is_unmatched=is_unmatched))
+            case WithdrawalCall(is_acknowledged=True) if event.contribution_id in listed_ids:
+                writes.append(event)
+            case Acknowledgement() if restore.keeps_reviews and not is_surviving(event):
+                writes.append(event)
+    return [
+        *filter(is_surviving, events),
+        *(replace(event, recorded_at=restore.recorded_at) for event in writes),
+    ]
 
 
 def split_periods(events: Sequence[PartTypeEvent]) -> list[PartTypeHistory]:

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from refbank.testing.history import geometry_checks, version_checks
 from refbank.testing.history.events import (
@@ -29,26 +31,49 @@ from refbank.testing.history.tiled_scan import compute_nearest_distances
 
 # A confirmation's age omits the time that it spent in transit, and in queues on a loaded machine.
 _CONFIRMATION_TRANSIT_SECONDS = 5.0
+# Above the median, in distances from it to the upper quartile. No lower score may be set aside.
+_MIN_OUTLIER_EXCESS = 5.5
 
 
 def _describe_verdict(verdict: Verdict) -> str:
     return f"station_id={verdict.station_id} at {verdict.recorded_at:.3f}"
 
 
-def _compute_threshold(held_out: HeldOutParts, bank: Bank) -> float:
-    parts = unpack_array(held_out.parts)
+def _score_normal_parts(held_out: HeldOutParts, bank: Bank) -> NDArray[np.float64]:
+    parts = np.delete(unpack_array(held_out.parts), held_out.defective_indices, axis=0)
     distances = compute_nearest_distances(parts.reshape(-1, parts.shape[-1]), bank.rows)
-    return float(np.sort(distances.reshape(len(parts), -1).max(axis=1))[-held_out.rank])
+    return np.asarray(distances.reshape(len(parts), -1).max(axis=1))
 
 
-def _check_judgment(verdict: Verdict, exact: float, caps: Sequence[float]) -> Iterator[Violation]:
-    """`exact` is the threshold on the verdict's version. Only one of `caps` may replace it."""
+def _compute_thresholds(
+    held_out: HeldOutParts, scores_by_version: dict[int, NDArray[np.float64]]
+) -> dict[int, set[float]]:
+    """Return each version's threshold for every set of parts that a station may have set aside.
+
+    A station finds outliers on the version of its calibration, and may readmit some of them later.
+    """
+    outlier_sets: set[tuple[int, ...]] = {()}
+    for scores in scores_by_version.values() if held_out.defective_indices else ():
+        median, quartile = np.quantile(scores, [0.5, 0.75])
+        indices = np.flatnonzero(scores > median + _MIN_OUTLIER_EXCESS * (quartile - median))
+        for count in range(len(indices)):
+            outlier_sets.update(itertools.combinations(indices.tolist(), count + 1))
+    return {
+        version: {float(np.sort(np.delete(scores, i))[-held_out.rank]) for i in outlier_sets}
+        for version, scores in scores_by_version.items()
+    }
+
+
+def _check_judgment(
+    verdict: Verdict, exact: set[float], caps: Sequence[float]
+) -> Iterator[Violation]:
+    """`exact` has the threshold on the verdict's version. Only one of `caps` may replace it."""
     assert verdict.score is not None
     if verdict.outcome == "not_inspected":
         return
     prefix = f"{_describe_verdict(verdict)} on version={verdict.score.version}"
     threshold = math.nan if verdict.threshold is None else verdict.threshold
-    allowed = [exact, *(cap for cap in caps if cap < exact)]
+    allowed = [*exact, *(cap for cap in caps if cap < max(exact))]
     if not np.isclose(threshold, allowed, rtol=RELATIVE_TOLERANCE, atol=0.0).any():
         yield Violation("P2", f"{prefix} has threshold={threshold}; expected {exact}")
     score = float(np.nanmax(unpack_array(verdict.score.distances)))
@@ -66,16 +91,17 @@ def _check_results(history: PartTypeHistory, verdicts: Sequence[Verdict]) -> Ite
             by_version[verdict.score.version].append(verdict)
     if missing := by_version.keys() - history.snapshots.keys():
         yield Violation("history", f"verdicts name the versions {missing}, which have no snapshot")
-    (held_out,), thresholds = history.list_events(HeldOutParts), {}
+    (held_out,), part_scores = history.list_events(HeldOutParts), {}
     for version, snapshot in history.snapshots.items():
         try:
             bank = history.build_bank(snapshot)
         except InconsistentSnapshotError:  # The checks of P1 report it.
             continue
-        thresholds[version] = _compute_threshold(held_out, bank)
+        part_scores[version] = _score_normal_parts(held_out, bank)
         scores = [verdict.score for verdict in by_version[version] if verdict.score]
         yield from geometry_checks.check_scores(scores, bank)
-    caps = [(1 + held_out.max_increase) * value for value in set(thresholds.values())]
+    thresholds = _compute_thresholds(held_out, part_scores)
+    caps = [(1 + held_out.max_increase) * value for value in set().union(*thresholds.values())]
     for version, exact in thresholds.items():
         for verdict in by_version[version]:
             yield from _check_judgment(verdict, exact, caps)

@@ -62,11 +62,14 @@ def _allow_lost_verdicts(line: LinePc) -> Iterator[None]:
 
 def corrupt_rows_on_disk(testbed: FaultTestbed) -> None:
     """The checker requires that each verdict meanwhile is exact, or has no score."""
-    with run_line_pc(testbed, has_rows_on_disk=True) as line, _allow_lost_verdicts(line):
-        with line.cut_off():
-            damage_files(testbed, list_replica_files(line))
-            time.sleep(_DAMAGE_SECONDS)
-        line.expect_catching_up()
+    with run_line_pc(testbed, has_rows_on_disk=True) as line, contextlib.ExitStack() as stack:
+        for station in (s for s in line.stations if s.scoring == "local"):
+            stack.enter_context(station.allow_lost_verdicts())
+        with _allow_lost_verdicts(line):  # Afterwards, the "auto" station can use the cluster.
+            with line.cut_off():
+                damage_files(testbed, list_replica_files(line))
+                time.sleep(_DAMAGE_SECONDS)
+            line.expect_catching_up()
         damage_files(testbed, list_replica_files(line))
         line.kill_stations()
         line.start_stations()

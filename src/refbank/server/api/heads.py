@@ -76,7 +76,8 @@ class HeadApi:
             await asyncio.sleep(0)  # Each signature takes 0.1 ms.
             part_type = catalog.part_types.get(name)
             is_in_group = part_type is None or part_type.group == node.peers.member.group
-            if is_in_group and head != catalog.get_signed_head(name):
+            is_current = node.peers.member.is_voter and head == catalog.get_signed_head(name)
+            if is_in_group and not is_current:
                 with contextlib.suppress(NotFoundError):  # The part type was deleted.
                     await self._check_head(request, name, head)
         return web.Response()

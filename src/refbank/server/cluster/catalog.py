@@ -321,7 +321,10 @@ class Catalog:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
             self.members = {member.node_id: member for member in members}
             removed = decode_removed_members(self._records)  # An older release does not update it.
-            self.removed_members = [m for m in removed if m.node_id not in self.members]
+            urls = {member.url for member in members}
+            self.removed_members = [
+                m for m in removed if m.node_id not in self.members and m.url not in urls
+            ]
             self.node_ids_by_url = {m.url: m.node_id for m in (*removed, *members)}
         self.identity = decode_identity(self._records)
         previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)

@@ -95,7 +95,9 @@ class Rollbacks:
         name, part_type_id = statement.part_type.name, statement.part_type.part_type_id
         coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
         head = coordinator.catalog.heads.get(name)
-        if _has_version(await self._open_archive(name, head), head, statement):
+        # The catalog of a node that does not vote outlives a rollback of all voters.
+        is_voter = self._coordinator.peers.member.is_voter
+        if is_voter and _has_version(await self._open_archive(name, head), head, statement):
             return HeadCheck(outcome="present")
         key = keys.ROLLBACKS + name
         while True:

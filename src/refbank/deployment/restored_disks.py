@@ -10,15 +10,19 @@ from pathlib import Path
 
 from refbank.errors import ConflictError, RefbankError
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
+from refbank.server.identity.label import discard_cluster_state, is_cache_only
 from refbank.server.rejoin.sqlite_check import list_bundle_configs
 from refbank.server.rejoin.state import STATE_FILE_NAME, StateFile
 from refbank.system.files import check_file_owner, lock_directory, sync_directory
 
 
 async def mark_disk_stale(config: NodeConfig) -> None:
-    """The node then catches up before it votes or scores. None of its data is deleted."""
+    """The node then catches up before it votes or scores. Only a cache is deleted."""
     check_file_owner(config.data_directory / STATE_FILE_NAME)
     with lock_directory(config.data_directory, "node"):
+        if is_cache_only(config):  # It has no progress record, and would serve its old catalog.
+            discard_cluster_state(config)
+            return
         state = StateFile(config.data_directory, config.node_id, has_marker=False).state
         if state.progress and state.progress.epoch and state.progress.counter == 1:
             raise ConflictError(

@@ -207,10 +207,11 @@ class Database:
             raise InvalidInputError(f"the Station is closed: {error}") from error
         except sqlite3.OperationalError as error:  # a full disk or an I/O error
             raise UnavailableError(f"cannot access {self._path}: {error}") from error
-        except sqlite3.DatabaseError as error:
+        except sqlite3.DatabaseError as error:  # SQLite reports some read errors as corruption.
             raise InvalidInputError(
-                f"{self._path} is corrupt ({error}); restore the state directory from a backup, "
-                "or start with an empty one"
+                f"{self._path} is corrupt, or its disk fails ({error}); check the disk, and open "
+                "the station again. Only if that fails too, restore the state directory from a "
+                "backup, or start with an empty one"
             ) from error
 
     def _run_transaction(self) -> Generator[None]:

@@ -126,7 +126,7 @@ class WorkerPool:
             return worker
         process = await asyncio.create_subprocess_exec(
             sys.executable,
-            *("-m", "refbank.server.workers.main", str(os.getpid())),
+            *("-P", "-m", "refbank.server.workers.main", str(os.getpid())),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             # Merges run their own threads; BLAS threads would only spin beside them.

@@ -1,0 +1,12 @@
+# `cluster mark-stale` did nothing on a scoring-only node
+
+**Found by** an independent tester of the membership fixes. The command reported success. Started while
+no storage node answered, the node then scored a retracted defect at 0, for a revoked token.
+
+**Cause.** The command cleared only the progress record, which such a node lacks.
+
+**Fix.** It discards that node's cached state, so the node waits for a voter like a new one.
+
+**Cost.** The node downloads its banks again.
+
+**Test.** `tests/deployment/test_stale_scoring_disk.py`.

@@ -17,3 +17,8 @@ caller's iterator outside the lock, so `close()` does not wait for a camera.
 **Cost.** `close()` can take as long as a running inspection's timeout.
 
 **Tests.** The first five in `tests/station/test_calibration_durability.py`.
+
+**A second case,** found by an independent tester of these fixes: `close()` from a signal handler
+within `inspect_part` lost that verdict's record, or deadlocked on a lock that the interrupted call
+held. The Station now closes when that call ends. Test:
+`test_close_from_a_signal_handler_keeps_the_verdicts_record`.

@@ -65,6 +65,13 @@ def test_close_from_a_signal_handler_skips_no_check(line, station, monkeypatch):
     assert station.inspect_part(create_blank_frame(line)).outcome == "not_inspected"
 
 
+def test_close_from_a_signal_handler_keeps_the_verdicts_record(line, station, monkeypatch):
+    call_before_method(monkeypatch, PartMonitor, "check_part", station.close)
+    assert station.inspect_part(line.export_bank(), part_id="A-1").outcome == "pass"
+    with line.open_station() as reopened:
+        assert [record.outcome for record in reopened.list_verdicts("A-1")] == ["pass"]
+
+
 def test_close_at_the_start_of_a_calibration_keeps_the_previous_one(
     line, station, parts, monkeypatch
 ):

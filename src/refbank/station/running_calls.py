@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 
 class RunningCalls:
@@ -12,6 +12,7 @@ class RunningCalls:
 
     def __init__(self) -> None:
         self._thread_ids: dict[threading.Event, int] = {}  # by the event that ends the call
+        self._deferred: dict[int, Callable[[], None]] = {}  # by thread ID
 
     @contextlib.contextmanager
     def track_call(self) -> Iterator[None]:
@@ -23,9 +24,15 @@ class RunningCalls:
         finally:
             finished.set()
             self._thread_ids.pop(finished, None)
+            if callback := self._deferred.pop(threading.get_ident(), None):
+                callback()
 
-    def wait_for_other_threads(self) -> None:
-        """A signal handler may close the Station within a call, and cannot wait for that one."""
-        for finished, thread_id in self._thread_ids.copy().items():
-            if thread_id != threading.get_ident():
-                finished.wait()
+    def defer_callback(self, callback: Callable[[], None]) -> bool:
+        """Return whether this thread is within a call. If so, that call ends with `callback`."""
+        if is_within_call := threading.get_ident() in self._thread_ids.copy().values():
+            self._deferred[threading.get_ident()] = callback
+        return is_within_call
+
+    def wait_for_calls(self) -> None:
+        for finished in self._thread_ids.copy():
+            finished.wait()

@@ -140,8 +140,10 @@ class Station:
         """Wait for running calls, then release the state directory. The client stays open."""
         if os.getpid() != self._process_id:  # The parent process still uses the state.
             return
+        if self._calls.defer_callback(self.close):  # A signal handler has interrupted that call.
+            return
         self._components.mark_closed()
-        self._calls.wait_for_other_threads()
+        self._calls.wait_for_calls()
         with self._sync_lock:
             self._components.close()
 

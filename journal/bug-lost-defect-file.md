@@ -14,3 +14,8 @@ one, until the defect is added again or removed. Adding always writes the file.
 
 **Tests.** In `tests/station/test_known_defects.py`,
 `test_a_lost_file_blocks_until_its_defect_is_added_or_removed` and the one after it.
+
+**A regression,** found by an independent tester of this fix: a removal wrote the index first, so on
+a full disk it failed, and the line stayed stopped. It now deletes the file first, and logs a failed
+write of the index. After such a failure and a restart, the defect counts as missing until it is
+removed again. Test: `test_a_defect_is_removed_on_a_full_disk`.

@@ -1,11 +1,13 @@
 """No part passes on a version or a threshold on which a registered defect would."""
 
+import errno
 import shutil
 
 import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.station.inspection import defect_files
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.part_type_client import PartTypeClient
 
@@ -213,6 +215,15 @@ def test_a_lost_file_blocks_until_its_defect_is_added_or_removed(scene, line, st
             reopened.remove_known_defect("scratch-17")
     with scene.open_station() as reopened:
         assert reopened.inspect_part(scene.normal).outcome == "pass"
+
+
+def test_a_defect_is_removed_on_a_full_disk(station, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(defect_files, "write_state_file", fail_write)
+    station.remove_known_defect("scratch-17")
+    assert station.get_state().known_defects == []
 
 
 def test_adding_a_defect_again_rewrites_its_lost_file(scene, line, station):

@@ -79,7 +79,11 @@ class DefectFiles:
         self.update_index()
 
     def delete_defect(self, defect_id: str) -> None:
-        write_state_file(self._index_path, [i for i in self.list_defect_ids() if i != defect_id])
+        remaining_ids = [i for i in self.list_defect_ids() if i != defect_id]
         self._get_path(defect_id).unlink(missing_ok=True)
         if self._directory.exists():
             sync_directory(self._directory)
+        try:
+            write_state_file(self._index_path, remaining_ids)
+        except OSError as error:  # A full disk must not keep the line stopped.
+            logger.error("remove defect_id=%r again after a restart: %s", defect_id, error)

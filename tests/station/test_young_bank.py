@@ -135,3 +135,13 @@ def test_a_bank_of_one_overlapping_part_is_refused(line):
     line.publish_vectors(mixture.sample_image(0, 0))
     with line.open_station() as station, pytest.raises(errors.InvalidInputError):
         station.calibrate_threshold(mixture.sample_image(0, 1000 + index) for index in range(99))
+
+
+@pytest.mark.xfail(strict=True, reason="the check needs a bank that covers most patches of a part")
+def test_a_bank_that_lacks_most_patches_of_every_part_is_refused(line):
+    product = Product(line, 30)
+    parts = [product.sample_patches(np.arange(100) % 10) for _ in range(99)]
+    for part in parts:
+        part[30:] *= -1
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts)

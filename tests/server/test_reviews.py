@@ -251,12 +251,18 @@ def test_client_without_reviews_waits_instead_of_resending(bank, monkeypatch):
     """Release 0.2.0 has the same retries, but reads only an error's code."""
     _, contribution_id = bank.hold_upload(2)
     codes, create_error = [], transport.create_error
+    responses, raise_for_status = [], transport._raise_for_status
 
     def ignore_review(response):
-        codes.append((response.code, response.review is not None))
+        codes.append(response.code)
         return create_error(type(response)(code=response.code, message=response.message))
 
+    async def record_response(url, response):
+        responses.append((url, response.url.name, response.ok))
+        await raise_for_status(url, response)
+
     monkeypatch.setattr(transport, "create_error", ignore_review)
+    monkeypatch.setattr(transport, "_raise_for_status", record_response)
     with pytest.raises(errors.NotFoundError):
         bank.client.get_contribution(bank.name, contribution_id)
     codes.clear()
@@ -265,9 +271,18 @@ def test_client_without_reviews_waits_instead_of_resending(bank, monkeypatch):
         upload = pool.submit(bank.send_rows, rows, client=client, timeout_seconds=600)
         wait_until(lambda: upload.done() or len(codes) >= 20)
         assert not upload.done()
-    assert {code for code, _ in codes} == {"overloaded"}
-    # Each of at most three rounds reaches two nodes, of which one did not yet know the upload.
-    assert 1 <= sum(is_upload for _, is_upload in codes) <= 6
+    assert set(codes) == {"overloaded"}
+    # Each resend needs an admission, which only a node that has not seen the upload gives.
+    informed_urls, round_urls = set(), set()
+    for url, endpoint, is_successful in responses:
+        if endpoint == "contributions":
+            assert url not in round_urls and len(round_urls) < 2
+            informed_urls.add(url)
+            round_urls.add(url)
+        elif endpoint == "admission" and is_successful:
+            assert url not in informed_urls
+            round_urls.clear()
+    assert informed_urls
     receipt = bank.client.approve_contribution(bank.name, bank.list_held_ids()[1])
     assert bank.send_rows(rows) == receipt
 

@@ -11,9 +11,12 @@ asks the other nodes. The signed head says that a signature is required, so a no
 older release. Voters ignore the ages in scoring-only nodes' heartbeats.
 
 **Rejected and left.** A signed time would need synchronized clocks, and a signed counter could be
-collected and replayed slowly. The node can still understate an age by one poll, name an old head in
-the unsigned request of a station that is opening, and vouch for a head that a node of 0.4.0 has
-signed.
+collected and replayed slowly. The node can still understate an age by one poll.
+
+**Second fix.** The node could vouch for a head that a node of 0.4.0 had signed. A token that names
+scoring-only nodes comes from a later release, so its station now always requires the signature. Such
+a station also sends its unsigned request for the head, at opening, only to storage nodes. A station
+with another token cannot tell the nodes apart, so both holes remain until its credential is reissued.
 
 **Cost.** One signature and one verification for each poll, and one request to a voter unless the
 station polls one: by calculation 72 a second for 720 stations. A silent voter delays a version's

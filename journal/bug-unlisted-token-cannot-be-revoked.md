@@ -12,7 +12,13 @@ another administrator's credential.
 **Rejected or wrong.** Accepting any ID always: a typing error would then look like a revocation on
 a cluster whose list is complete.
 
-**Cost.** After a recovery, a mistyped ID is accepted, with a note.
+**A bug of that fix.** A reviewer saw that a mistyped ID was then reported as revoked, while the token
+stayed valid; `restore --revoke` had always done so. New IDs end in a checksum, and an unlisted ID is
+refused if that is wrong, or if it resembles a listed one. No fix exists for a mistyped ID from an
+earlier release whose record is lost: it is 16 random digits, as the correct one is. It gets a note.
+
+**Cost.** New IDs have 22 digits.
 
 **Test.** `test_an_unlisted_credential_is_revoked_after_a_recovery`,
-`test_another_administrator_lists_and_revokes_the_first`.
+`test_another_administrator_lists_and_revokes_the_first`,
+`test_restore_keeps_revocations_if_the_certificate_has_crlf`, tests/security/test_revoked_access.py.

@@ -13,7 +13,7 @@ from refbank.cli import backup
 from refbank.client.restore import RestoreClient
 from refbank.concurrency import run_coroutine
 from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
-from refbank.protocol.credentials import read_claims
+from refbank.protocol.credentials import create_credential, read_claims
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
@@ -57,6 +57,11 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
         arguments += ["--keep-credentials", "--revoke"]
         own_id = read_claims(cluster.admin_token).credential_id
         assert "its own credential_id" in cli.read_error(*arguments, own_id)
+        unlisted = create_credential("admin", "carol")
+        for credential, expected in ((later.credential, "did you mean"), (unlisted, "checksum")):
+            credential_id = credential.credential_id
+            mistyped_id = "01"[credential_id[0] == "0"] + credential_id[1:]
+            assert expected in cli.read_error(*arguments, mistyped_id)
         assert cluster.create_client().list_credentials() == []
         cli.read_text(*arguments, later.credential.credential_id)
         for issued in (earlier, later):

@@ -38,6 +38,10 @@ def test_an_unlisted_credential_is_revoked_after_a_recovery(cli):
             path.unlink()
         cli.read_text(*RECOVER)
         cluster.start_node(0)
+        for credential_id in expected:
+            mistyped_id = "01"[credential_id[0] == "0"] + credential_id[1:]
+            with pytest.raises(NotFoundError, match="not listed"):
+                client.revoke_credential(mistyped_id, timeout_seconds=180)
         client.revoke_credential(expected[1], timeout_seconds=180)
         assert list_revoked_ids(client) == expected
         with pytest.raises(AuthenticationError, match="revoked"):

@@ -3,10 +3,13 @@
 import asyncio
 
 import aiohttp
+import msgspec
 import pytest
 from aiohttp import test_utils, web
 
 from refbank import AsyncClient
+from refbank.protocol.credentials import create_credential, sign_token
+from refbank.protocol.heads import SignedHead, read_statement, sign_head
 from refbank.protocol.identity import CLUSTER_HEADER
 from refbank.storage.blobs import BlobStore
 
@@ -22,7 +25,7 @@ async def request_head(cluster, path, query, min_version):
                 return body, {CLUSTER_HEADER: response.headers[CLUSTER_HEADER]}
 
 
-@pytest.mark.parametrize("confirmation", ["omitted", "replayed", "forwarded"])
+@pytest.mark.parametrize("confirmation", ["omitted", "replayed", "forwarded", "earlier release"])
 async def test_withheld_version_leaves_the_old_head_unconfirmed(
     shared_cluster, admin_client, empty_part_type, create_rows, tmp_path, confirmation
 ):
@@ -34,7 +37,7 @@ async def test_withheld_version_leaves_the_old_head_unconfirmed(
 
     async def send_old_head(request):
         body = old_body | {"age_seconds": 0.0, "sources": []}
-        if confirmation == "omitted":
+        if confirmation in ("omitted", "earlier release"):
             body.pop("confirmation", None)
         elif confirmation == "forwarded":
             new_body, _ = await request_head(shared_cluster, path, request.query, new_version)
@@ -45,12 +48,18 @@ async def test_withheld_version_leaves_the_old_head_unconfirmed(
     old_body, headers = await request_head(shared_cluster, path, {"nonce": "old"}, publish_rows(1))
     new_version, application = publish_rows(2), web.Application()
     application.router.add_get(path, send_old_head)
-    async with (
-        test_utils.TestServer(application) as server,
-        AsyncClient([str(server.make_url(""))], shared_cluster.admin_token) as client,
-    ):
-        source = client.create_version_source(empty_part_type, BlobStore(tmp_path))
-        notice = await source.wait_for_head(None, 0)
+    async with test_utils.TestServer(application) as server:
+        url, token = str(server.make_url("")), shared_cluster.admin_token
+        if confirmation == "earlier release":  # Its signed heads require no confirmation.
+            key = shared_cluster.directory.keys.read_signing_key()
+            statement = read_statement(msgspec.convert(old_body["signed"], SignedHead))
+            statement = msgspec.structs.replace(statement, needs_confirmation=False)
+            old_body["signed"] = msgspec.to_builtins(sign_head(key, statement))
+            credential = create_credential("station", "s1", may_replicate=True)
+            token = sign_token(key, credential, scoring_urls=[url])
+        async with AsyncClient([url], token) as client:
+            source = client.create_version_source(empty_part_type, BlobStore(tmp_path))
+            notice = await source.wait_for_head(None, 0)
     assert (notice.version, notice.age_seconds) == (1, None)
 
 

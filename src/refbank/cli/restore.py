@@ -220,7 +220,7 @@ def _select_credentials(
     credentials = {credential.credential_id: credential for credential in index.credentials}
     for credential_id in revoked_ids:
         credential = credentials.get(credential_id) or create_unlisted_credential(
-            validate_unlisted_id(credential_id)
+            validate_unlisted_id(credential_id, index.credentials)
         )
         credentials[credential_id] = msgspec.structs.replace(credential, revoked=True)
     own_id = read_claims(read_config_file(config, ClientConfig).token).credential_id

@@ -16,13 +16,26 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Route
 from refbank.protocol.replication import HeadResponse
 from refbank.protocol.transport import NodeUnreachableError
+from refbank.quorum import is_majority
 
 _Answer = tuple[tuple[int, str], list[str]]  # a (version, digest), and other nodes to ask
 
 
-def is_revocation(error: Exception) -> bool:
+def is_revocation(error: object) -> bool:
     """Tell a revoked token from a mistyped or foreign one. All releases use this message."""
     return isinstance(error, AuthenticationError) and " is revoked" in str(error)
+
+
+async def confirm_revocation(connection: Connection, timeout_seconds: float) -> bool:
+    """Return whether a majority of the endpoints report that the token is revoked."""
+    requests = [
+        connection.transport.request_bytes(
+            url, "GET", "/v1/part-types", timeout_seconds=timeout_seconds
+        )
+        for url in set(connection.endpoints)
+    ]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    return is_majority(sum(map(is_revocation, results)), len(results))
 
 
 async def _request_head(

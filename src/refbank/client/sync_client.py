@@ -145,6 +145,7 @@ class Client:
         read_head_key(self._token)
 
     check_reachability = _make_blocking(AsyncClient.check_reachability)
+    confirm_revocation = _make_blocking(AsyncClient.confirm_revocation)
     survey_heads = _make_blocking(AsyncClient.survey_heads)
     fetch_cluster_identity = _make_blocking(AsyncClient.fetch_cluster_identity)
     score_patches = _make_blocking(AsyncClient.score_patches)

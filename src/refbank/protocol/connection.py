@@ -17,7 +17,6 @@ import msgspec
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
 from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.credentials import (
-    SCORING_TOKEN_MESSAGE,
     derive_scoring_token,
     is_station_scoring_call,
     read_public_key,
@@ -132,9 +131,10 @@ class Connection:
                 ) as response:
                     return response.headers, await response.read()
             except AuthenticationError as error:
-                if url in self._trusted_urls or SCORING_TOKEN_MESSAGE not in str(error):
+                if url in self._trusted_urls or isinstance(error, UnavailableError):
                     raise
-                raise UnavailableError(f"{url} needs release 0.5.0 or later: {error}") from error
+                # A scoring-only node may run an earlier release, or be compromised.
+                raise UnavailableError(f"{url} refused the request: {error}") from error
 
         return await race_nodes(
             self.health, "http", list_urls, send_request, silence_timeout_seconds=silence_seconds

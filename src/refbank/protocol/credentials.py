@@ -12,6 +12,7 @@ claims name as scoring-only.
 from __future__ import annotations
 
 import base64
+import difflib
 import hmac
 import re
 import secrets
@@ -20,7 +21,7 @@ from collections.abc import Collection
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import AuthenticationError, InvalidInputError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, IssuedCredential, Member, Role
 from refbank.protocol.signatures import SigningKey, verify_signature
@@ -31,7 +32,6 @@ _STATION_SCORING_CALLS = re.compile(
     "GET /health|POST /v1/part-types/[^/]+/scores|GET /v1/part-types"
     "(/[^/]+(/route|/signed-head|/versions/(?!head/)[^/]+/(manifest|router))?)?"
 )
-SCORING_TOKEN_MESSAGE = "the token lacks its last part"
 UNLISTED_SUBJECT = "unknown"
 INVALID_TOKEN_MESSAGE = "the bearer token is missing or was not issued by this cluster"
 
@@ -73,13 +73,17 @@ def check_replica_right(credential: Credential, part_type: str) -> None:
         )
 
 
+def _append_checksum(random_digits: str) -> str:
+    return random_digits + compute_token_digest(random_digits)[:6]
+
+
 def create_credential(
     role: Role, subject: str, part_types: Collection[str] | None = None, may_replicate: bool = False
 ) -> Credential:
     if part_types is not None:
         part_types = tuple(sorted({validate_name(name, "part_types") for name in part_types}))
     return Credential(
-        credential_id=secrets.token_hex(8),
+        credential_id=_append_checksum(secrets.token_hex(8)),
         role=role,
         subject=validate_name(subject, "subject"),
         part_types=part_types,
@@ -87,11 +91,17 @@ def create_credential(
     )
 
 
-def validate_unlisted_id(credential_id: str) -> str:
-    if not re.fullmatch("[0-9a-f]{16}", credential_id):
-        raise InvalidInputError(
-            f"credential_id={credential_id!r:.80} is not listed; expected 16 hexadecimal digits"
-        )
+def validate_unlisted_id(credential_id: str, listed: Collection[Credential]) -> str:
+    """Refuse a mistyped ID. Before release 0.5.0, IDs had 16 digits and no checksum."""
+    prefix = f"credential_id={credential_id!r:.80} is not listed"
+    # An ID that was itself revoked as unlisted may be the mistyped one.
+    listed_ids = [c.credential_id for c in listed if c.subject != UNLISTED_SUBJECT]
+    if similar_ids := difflib.get_close_matches(credential_id, listed_ids, n=1, cutoff=0.8):
+        raise NotFoundError(f"{prefix}; did you mean {similar_ids[0]!r}?")
+    if not re.fullmatch("[0-9a-f]{16}([0-9a-f]{6})?", credential_id):
+        raise InvalidInputError(f"{prefix}; expected 22 or 16 hexadecimal digits")
+    if len(credential_id) > 16 and credential_id != _append_checksum(credential_id[:16]):
+        raise NotFoundError(f"{prefix}, and its checksum is wrong; correct the ID")
     return credential_id
 
 
@@ -188,6 +198,11 @@ def select_scoring_urls(token: str, urls: Collection[str]) -> set[str]:
     return {
         url for url in urls if claims and _compute_url_digest(url) in claims.scoring_url_digests
     }
+
+
+def has_scoring_urls(token: str) -> bool:
+    claims = _parse_token(token)[1]
+    return bool(claims and claims.scoring_url_digests)
 
 
 def is_station_scoring_call(method: str, path: str) -> bool:

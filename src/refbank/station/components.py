@@ -103,7 +103,10 @@ class Components:
             try:
                 self._connect_to_cluster()
             except AuthenticationError as error:
-                if is_revocation(error):  # Otherwise a restart without a network could use it.
+                # A restart without a network could use the replica of a revoked token.
+                if is_revocation(error) and client.confirm_revocation(
+                    timeout_seconds=OPEN_TIMEOUT_SECONDS
+                ):
                     self.paths.close()
                     shutil.rmtree(directory / "replica", ignore_errors=True)
                 raise

@@ -7,7 +7,7 @@ import contextlib
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import BaseCalls, create_message
-from refbank.client.head_survey import survey_heads
+from refbank.client.head_survey import confirm_revocation, survey_heads
 from refbank.protocol.call_options import Priority, select_priority
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.limits import (
@@ -97,6 +97,10 @@ class ScoringCalls(BaseCalls):
         return await survey_heads(
             self._connection, part_type, part_type_id, self._site, timeout_seconds
         )
+
+    async def confirm_revocation(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bool:
+        """Return whether a majority of the endpoints report that this client's token is revoked."""
+        return await confirm_revocation(self._connection, timeout_seconds)
 
     def get_confirmation_time(self, part_type: str, version: int) -> float | None:
         """Return when a quorum's head was last seen at most at `version`.

@@ -6,7 +6,6 @@ import msgspec
 
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.credentials import (
-    SCORING_TOKEN_MESSAGE,
     check_part_type_access,
     is_station_scoring_call,
     may_access_part_type,
@@ -95,7 +94,7 @@ def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) ->
     credential = caller.credential
     if caller.is_scoring_token and not _permits_scoring_token(caller, endpoint):
         raise AuthenticationError(
-            f"{SCORING_TOKEN_MESSAGE}, so it may not call {endpoint.method} {endpoint.path}"
+            f"the token lacks its last part, so it may not call {endpoint.method} {endpoint.path}"
         )
     is_scorer_call = (
         credential.role == "scorer" and (endpoint.method, endpoint.path) in SCORER_CALLS

@@ -85,8 +85,9 @@ async def revoke_credential(
     elif credential_id == caller.credential_id:
         credential = caller
     elif await _may_have_lost_records(coordinator):
+        listed = [caller, *await list_credentials(coordinator)]
         credential = credentials.create_unlisted_credential(
-            credentials.validate_unlisted_id(credential_id)
+            credentials.validate_unlisted_id(credential_id, listed)
         )
     else:
         raise NotFoundError(f"credential_id={credential_id!r} does not exist")

@@ -99,6 +99,18 @@ def test_late_reports_of_closed_sessions_are_not_concurrent(events):
         assert not table.add_report("s1", report, 0.0).has_concurrent_session
 
 
+def test_late_reports_of_a_state_directorys_earlier_sessions_are_not_concurrent():
+    def add_report(session_id, now):
+        previous_ids = tuple("abcd".partition(session_id)[0])
+        report = StationReport(session_id=session_id, previous_session_ids=previous_ids)
+        return table.add_report("s1", report, now).has_concurrent_session
+
+    table = ReportTable()
+    assert not any(add_report(session_id, 0.0) for session_id in "abacbdcabc")
+    assert [item.report.session_id for item in table.list_reports(0.0)] == ["d"]
+    assert [add_report(session_id, 60.0) for session_id in "cdc"][-1]  # It was copied while open.
+
+
 async def test_an_old_copy_does_not_replace_a_stored_closing_report(tmp_path):
     opened, closed = (
         ReceivedReport(

@@ -8,6 +8,7 @@ import pytest
 from refbank import errors
 from refbank.protocol.stations import StationReport
 from refbank.server.cluster.peers import rank_members
+from refbank.server.station_reports import ReportTable
 from refbank.station import reports
 
 
@@ -37,6 +38,21 @@ def test_a_replacement_pc_or_an_old_disk_is_not_a_shared_id(line):
     results += [contribute_batch(line, name) for name in ("b", "b", "old", "old", "old")]
     assert not any(results)
     assert line.list_problem_kinds() == []
+
+
+def test_reports_that_arrive_after_several_restarts_are_not_a_shared_id(line):
+    def find_new_report():
+        known_ids = [report.session_id for report in sent]
+        received = line.client.list_station_reports(line.part_type)
+        return next((r.report for r in received if r.report.session_id not in known_ids), None)
+
+    line.create_part_type()
+    sent, table = [], ReportTable()
+    for _ in range(4):
+        with line.open_station():
+            sent.append(line.wait_until(find_new_report))
+    for report in sent + sent[:-1]:
+        assert not table.add_report("s1", report, 0.0).has_concurrent_session
 
 
 def test_two_pcs_that_only_inspect_are_detected_by_the_cluster(line, monkeypatch):

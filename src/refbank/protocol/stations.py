@@ -13,12 +13,14 @@ REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
 MAX_REPORTED_ID_COUNT = 20
 MAX_REPORT_BYTES = 4096
+MAX_SESSION_COUNT = 8  # that a station and its collector remember
 # The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
 # a contribution.
 UNKNOWN_RESIDUAL_RADIUS = 1e30
 
 _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 _Name = Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,64}$")]
+_SessionId = Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]
 _Share = Annotated[float, Meta(ge=0, le=1)]
 
 
@@ -33,7 +35,9 @@ class ReportedDefect(msgspec.Struct, frozen=True):
 class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A station's state. Nodes ignore unknown fields, so a later release can add some."""
 
-    session_id: Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]  # random for each open Station
+    session_id: _SessionId  # random for each open Station
+    # Of its state directory. Their last reports can arrive after this session's first.
+    previous_session_ids: Annotated[tuple[_SessionId, ...], Meta(max_length=MAX_SESSION_COUNT)] = ()
     version: _Version | None = None  # the station's floor
     part_type_id: Annotated[str, Meta(max_length=100)] | None = None
     needs_recalibration: bool = False

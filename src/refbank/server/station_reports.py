@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
+import math
 import statistics
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,12 @@ import msgspec
 
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.messages import Member, OpenStation, PartType, Problem
-from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport, StationReport
+from refbank.protocol.stations import (
+    MAX_SESSION_COUNT,
+    REPORT_INTERVAL_SECONDS,
+    ReceivedReport,
+    StationReport,
+)
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
@@ -31,7 +37,7 @@ COPY_INTERVAL_SECONDS = 10.0  # of `ReplicaReports`: to the disk, and from the g
 REPLICA_REPORTS_PARAMETER = "replica_reports_of"  # a part type ID
 PEER_TIME_PARAMETER = "peer_time"  # the clock of the node that asks for those reports
 MAX_STATION_COUNT = 50_000  # of one part type
-_MAX_SESSION_COUNT = 8  # of one station
+_MAX_REPLACED_COUNT = 64  # sessions of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
 # Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
@@ -47,6 +53,7 @@ def _get_expiry_seconds(report: StationReport) -> float:
 class _Station:
     sessions: dict[str, tuple[float, StationReport]] = field(default_factory=dict)  # oldest first
     return_times: list[float] = field(default_factory=list)  # when an earlier session reported
+    replaced_at: dict[str, float] = field(default_factory=dict)  # by the earlier session's ID
 
     def has_concurrent_sessions(self, now: float) -> bool:
         times = self.return_times
@@ -54,6 +61,12 @@ class _Station:
 
     def add_report(self, report: StationReport, now: float) -> bool:
         """Return False for a late report of a closed session, which shows no second PC."""
+        # A session that keeps reporting was not closed: its state directory was copied.
+        if 0 <= now - self.replaced_at.get(report.session_id, math.inf) < REPORT_INTERVAL_SECONDS:
+            return False
+        if report.session_id not in self.sessions:
+            self.replaced_at |= dict.fromkeys(report.previous_session_ids, now)
+            self.replaced_at = dict(list(self.replaced_at.items())[-_MAX_REPLACED_COUNT:])
         is_earlier = report.session_id in list(self.sessions)[:-1]
         if (previous := self.sessions.get(report.session_id)) and is_earlier:
             if previous[1].is_closed:
@@ -64,7 +77,7 @@ class _Station:
             self.return_times = [*self.return_times, now][-_MIN_RETURN_COUNT:]
         self.sessions.pop(report.session_id, None)
         self.sessions[report.session_id] = (now, report)
-        self.sessions = dict(list(self.sessions.items())[-_MAX_SESSION_COUNT:])
+        self.sessions = dict(list(self.sessions.items())[-MAX_SESSION_COUNT:])
         return True
 
     def list_current_reports(self, station_id: str, now: float) -> list[ReceivedReport]:

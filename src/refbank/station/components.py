@@ -114,7 +114,7 @@ class Components:
             stack.callback(self.opening_check.close)
             self._heads.start()
             stack.callback(self._heads.close)
-            self.reports = ReportSender(self._send_report)
+            self.reports = ReportSender(directory, self._send_report)
             self.calibrator = Calibrator(
                 directory, self.bank, options.max_threshold_increase, self.reports.request_report
             )

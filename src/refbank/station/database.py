@@ -6,7 +6,7 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -18,7 +18,7 @@ from blake3 import blake3
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
-from refbank.station.sqlite_reads import read_database
+from refbank.station.sqlite_reads import confirm_corruption, read_database
 from refbank.vectors import Vectors, compute_vectors_digest
 
 STATION_FORMAT_VERSION = 5
@@ -168,7 +168,7 @@ class Database:
 
     def __init__(self, path: Path, part_type: str, station_id: str) -> None:
         self._path, self._lock = path, threading.RLock()
-        self._transactions = _ThreadTransactions()
+        self._transactions, self._is_corrupt = _ThreadTransactions(), False
         path.touch(mode=0o600)
         self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         try:
@@ -207,11 +207,18 @@ class Database:
             raise InvalidInputError(f"the Station is closed: {error}") from error
         except sqlite3.OperationalError as error:  # a full disk or an I/O error
             raise UnavailableError(f"cannot access {self._path}: {error}") from error
-        except sqlite3.DatabaseError as error:  # SQLite reports some read errors as corruption.
+        except sqlite3.DatabaseError as error:
+            with suppress(sqlite3.Error):
+                self._connection.rollback()
+            self._is_corrupt = self._is_corrupt or confirm_corruption(self._path)
+            if not self._is_corrupt:
+                raise UnavailableError(
+                    f"a read of {self._path} has failed; check the disk, and keep the state "
+                    f"directory (SQLite reported: {error})"
+                ) from error
             raise InvalidInputError(
-                f"{self._path} is corrupt, or its disk fails ({error}); check the disk, and open "
-                "the station again. Only if that fails too, restore the state directory from a "
-                "backup, or start with an empty one"
+                f"{self._path} is corrupt ({error}); restore the state directory from a backup, or "
+                "start with an empty one"
             ) from error
 
     def _run_transaction(self) -> Generator[None]:

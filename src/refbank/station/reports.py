@@ -2,21 +2,25 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import random
 import secrets
 import threading
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
 from refbank.errors import AuthenticationError
 from refbank.protocol.stations import (
     MAX_REPORT_BYTES,
+    MAX_SESSION_COUNT,
     REPORT_INTERVAL_SECONDS,
     ReceivedReport,
     StationReport,
 )
+from refbank.station.state_files import read_state_file, write_state_file
 
 logger = logging.getLogger(__name__)
 
@@ -43,9 +47,15 @@ def truncate_report(report: StationReport) -> StationReport:
 class ReportSender:
     """Thread-safe. A lost report is not retried before the next one is due."""
 
-    def __init__(self, send_report: Callable[[str], ReceivedReport]) -> None:
+    def __init__(self, directory: Path, send_report: Callable[[str], ReceivedReport]) -> None:
         """`send_report` takes the session ID."""
         self._send_report, self._session_id = send_report, secrets.token_hex(8)
+        self.previous_session_ids: tuple[str, ...] = ()
+        with contextlib.suppress(OSError):  # A station opens on a full disk too.
+            path = directory / "sessions"
+            self.previous_session_ids = read_state_file(path, tuple[str, ...]) or ()
+            session_ids = (*self.previous_session_ids, self._session_id)
+            write_state_file(path, session_ids[-MAX_SESSION_COUNT:])
         self._changed = threading.Condition()
         self._is_requested, self._is_stopping = True, False
         self.has_concurrent_session = False

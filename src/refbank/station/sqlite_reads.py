@@ -44,3 +44,29 @@ def read_database(
         for source in (path, *log_paths):
             shutil.copyfile(source, Path(directory, source.name))
         return read_file(Path(directory, path.name), "mode=rw")
+
+
+def confirm_corruption(path: Path) -> bool:
+    """Tell a corrupt file from a failed read, which SQLite reports with the same code.
+
+    It releases this process's POSIX locks on `path`, so no write transaction may be open.
+    """
+
+    def check_integrity(connection: sqlite3.Connection) -> bool:
+        return connection.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+
+    for _ in range(2):  # Read errors may end between the check and the plain read.
+        try:
+            try:
+                if read_database(path, "ro", check_integrity):
+                    return False
+            except sqlite3.DatabaseError as error:
+                if isinstance(error, sqlite3.OperationalError):
+                    return False
+            for file_path in filter(Path.exists, (path, Path(f"{path}-wal"))):
+                with file_path.open("rb") as file:
+                    while file.read(2**20):
+                        pass
+        except OSError:
+            return False
+    return True

@@ -80,6 +80,7 @@ class StateReader:
         unconfirmed_ids = list(self.reference_set.list_unconfirmed_batches())
         report = StationReport(
             session_id=session_id,
+            previous_session_ids=self.reports.previous_session_ids,
             part_type_id=self.bank.part_type_id,
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),

@@ -11,7 +11,7 @@ import msgspec
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
 from refbank.station.audit.records import VerdictRecord
-from refbank.station.sqlite_reads import read_database
+from refbank.station.sqlite_reads import confirm_corruption, read_database
 
 AUDIT_FILE_NAME = "audit.sqlite"
 AUDIT_FORMAT_VERSION = 1
@@ -90,9 +90,9 @@ def _run_query(path: Path, statement: str, *parameters: object) -> list[str]:
 
     try:
         return read_database(path, "ro", read_rows) if path.exists() else []
-    except sqlite3.OperationalError as error:
-        raise UnavailableError(f"cannot read {path}: {error}") from error
     except sqlite3.DatabaseError as error:
+        if isinstance(error, sqlite3.OperationalError) or not confirm_corruption(path):
+            raise UnavailableError(f"cannot read {path}: {error}") from error
         raise InvalidInputError(f"{path} is corrupt: {error}") from error
 
 

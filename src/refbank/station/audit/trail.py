@@ -16,6 +16,7 @@ from refbank.station.audit.crash_log import CrashLog, read_all_records, read_uns
 from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter
 from refbank.station.disk_worker import DiskWorker, StalledDiskError
+from refbank.station.sqlite_reads import confirm_corruption
 
 DEFAULT_AUDIT_BUDGET_BYTES = 2 * 2**30
 _MAX_QUEUED_COUNT = 100_000  # 14 hours at 2 parts a second
@@ -112,7 +113,8 @@ class AuditTrail:
             self._writer.append_records(records)
         except sqlite3.Error as error:
             self._close_writer()
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if code in _CORRUPTION_CODES and confirm_corruption(self._path):
                 self._rename_corrupt_files()
             raise
 

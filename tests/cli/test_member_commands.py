@@ -31,7 +31,7 @@ class Interruption(BaseException):
     pass
 
 
-def interrupt_command(cli, step_index, *arguments):
+def interrupt_command(cli, step_index, *arguments, command="cluster"):
     """Interrupt the command after that change. Return False if it has reported its result."""
     step_indices = itertools.count()
 
@@ -47,7 +47,7 @@ def interrupt_command(cli, step_index, *arguments):
         for owner, name in STEPS:
             patch.setattr(owner, name, wrap_step(getattr(owner, name)))
         try:
-            cli.read_text("cluster", *arguments)
+            cli.read_text(command, *arguments)
         except Interruption:
             return not cli._capsys.readouterr().out
     return False

@@ -214,6 +214,7 @@ class ClusterDirectory:
 
     def rewrite_secret_files(self) -> None:
         """Bring the secret file in each member's bundle up to date with `keys`."""
+        self.keys.rewrite_files()
         for member in self.read_description().members:
             directory = self.get_bundle_directory(member.node_id)
             path = directory / "node.secret"

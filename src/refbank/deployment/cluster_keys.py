@@ -55,6 +55,11 @@ class ClusterKeys:
         write_file_atomically(self._keys_path, msgspec.json.encode(stored))
         write_file_atomically(self._secret_path, f"{stored.cluster_secret}\n".encode())
 
+    def rewrite_files(self) -> None:
+        """Complete a write that was interrupted between `keys.json` and `cluster.secret`."""
+        if self._keys_path.exists():
+            self._write_secrets(self._read_secrets())
+
     def get_state(self) -> SecretState:
         if not self._keys_path.exists():
             return "shared"

@@ -17,11 +17,18 @@ The process exits without a checkpoint when the node dies.
 | Killing the lock's holder | Turns a pause into a crash, with nothing to restart the node |
 | A log of commits without locks, beside the file | Nodes of 0.4.0 would not see it during a rolling upgrade |
 
-**Left:** a freezer that stops the node's whole control group stops that process too.
+**If that process is paused too,** as with the node's whole control group, a POSIX timer sends it SIGKILL
+after 10 s (`system/kill_timer.py`); its event loop postpones the timer every second. The node starts
+another at its next call. Unlike a kill by the waiting node, this needs no common PID namespace or user.
+Calls to the process, which an independent tester found to have no timeout, now fail after 30 s.
+
+**Left:** the freezer of cgroup v1 defers SIGKILL until the thaw. That of v2 does not, according to the
+kernel's manual; only SIGSTOP was run. Systems without POSIX timers keep the old behavior.
 
 **Cost.** One more Python process for each storage node of a SQLite cluster, and a round trip over a Unix
 socket for each transaction. The file and its locks are unchanged.
 
 **Test.** `test_node_that_is_paused_within_a_write_blocks_no_other`. The tester's script waits for the node's
 own process to hold the lock, which it never does now. The test instead pauses the node's process group
-eight times, each at an instant at which the lock is held.
+eight times, each at an instant at which the lock is held. The other tests of
+`tests/metadata/test_sqlite_process.py` kill, stop and stall the store's process.

@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import fcntl
 import itertools
+import os
 import sqlite3
 import threading
 
@@ -16,6 +17,8 @@ from refbank import Client
 from refbank.errors import UnavailableError
 from refbank.server.config import read_node_config
 from refbank.server.rejoin.stores import open_metadata_store
+from refbank.storage import sqlite_process
+from refbank.storage.sqlite_guard import RevisionMarks
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -82,9 +85,20 @@ async def test_killed_process_fails_one_call_and_is_started_again(tmp_path):
     assert not (tmp_path / "metadata.sqlite-wal").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="no process can take over another's SQLite locks"
-)
+async def test_call_and_close_time_out_while_a_read_of_the_disk_hangs(tmp_path, monkeypatch):
+    marks = RevisionMarks(tmp_path / "metadata.sqlite", "node", "cluster-id", "cluster")
+    store = sqlite_process.DetachedSqliteStore(tmp_path / "metadata.sqlite", marks)
+    await store.transact(puts={"key": b"1"})
+    os.mkfifo(marks.directory / "other.writer")
+    monkeypatch.setattr(sqlite_process, "CALL_TIMEOUT_SECONDS", 0.1)
+    with pytest.raises(UnavailableError, match="did not answer"):
+        await store.transact(reads=["key"])
+    await store.close()
+    await asyncio.to_thread(
+        wait_until, lambda: not list_store_processes(tmp_path / "metadata.sqlite")
+    )
+
+
 async def test_store_process_that_is_frozen_within_a_write_blocks_no_other(tmp_path):
     with contextlib.closing(LocalCluster(tmp_path, 3)) as cluster:
         configs = [read_node_config(cluster.get_config_path(index)) for index in (0, 1)]
@@ -102,7 +116,11 @@ async def test_store_process_that_is_frozen_within_a_write_blocks_no_other(tmp_p
         process.suspend()
         wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
     try:
+        await asyncio.to_thread(wait_until, lambda: not is_locked(wal_path))
         assert (await other.transact(puts={"key": b"2"})).succeeded
+        assert all(isinstance(result, UnavailableError) for result in await writes)
+        assert (await frozen.transact(reads=["key"])).records["key"].value == b"2"
     finally:
-        process.resume()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
         await asyncio.gather(writes, frozen.close(), other.close())

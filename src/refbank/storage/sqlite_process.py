@@ -2,7 +2,8 @@
 
 A process that is paused within a transaction keeps SQLite's locks, and so blocks every other node.
 This one is in neither the node's process group nor its tree of children, so pausing the node lets
-the transaction end. It exits when its socket closes, as it does when the node is killed.
+the transaction end. It exits when its socket closes, as it does when the node is killed. If it
+is paused itself, the kernel kills it, which releases the locks.
 """
 
 from __future__ import annotations
@@ -23,7 +24,10 @@ from refbank.errors import UnavailableError
 from refbank.storage.metadata import TransactionResult
 from refbank.storage.sqlite_guard import RevisionMarks
 from refbank.storage.sqlite_store import SqliteStore
+from refbank.system.kill_timer import KillTimer
 
+_MAX_PAUSE_SECONDS = 10
+CALL_TIMEOUT_SECONDS = 30.0  # includes the start of the process
 _SIZE_BYTES = 8
 
 _Replies = dict[int, asyncio.Future[TransactionResult | Exception]]  # by request ID
@@ -103,7 +107,14 @@ class DetachedSqliteStore:
         self._replies[request_id] = asyncio.get_running_loop().create_future()
         arguments = {"conditions": conditions, "puts": puts, "deletes": deletes, "reads": reads}
         self._requests.put_nowait((request_id, arguments))
-        if isinstance(result := await self._replies[request_id], Exception):
+        try:
+            result = await asyncio.wait_for(self._replies[request_id], CALL_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the process for the metadata file {self._path} did not answer within "
+                f"{CALL_TIMEOUT_SECONDS:g} s"
+            ) from None
+        if isinstance(result, Exception):
             raise result
         return result
 
@@ -113,10 +124,21 @@ class DetachedSqliteStore:
     async def close(self) -> None:
         if self._connection is not None:
             self._requests.put_nowait(None)
-            await self._connection
+            with contextlib.suppress(TimeoutError):  # Cancelling it closes the socket.
+                await asyncio.wait_for(self._connection, CALL_TIMEOUT_SECONDS)
+
+
+def _start_watchdog() -> None:
+    def extend_deadline(timer: KillTimer) -> None:
+        timer.set_timeout(_MAX_PAUSE_SECONDS)
+        asyncio.get_running_loop().call_later(1.0, extend_deadline, timer)
+
+    with contextlib.suppress(OSError):
+        extend_deadline(KillTimer())
 
 
 async def _answer_requests(node_socket: socket.socket) -> None:
+    _start_watchdog()
     reader, writer = await asyncio.open_unix_connection(sock=node_socket)
 
     async def answer_request(store: SqliteStore, request_id: int, arguments: Any) -> None:
@@ -135,7 +157,9 @@ async def _answer_requests(node_socket: socket.socket) -> None:
     async with asyncio.TaskGroup() as group:
         while request := await read_request():
             group.create_task(answer_request(store, *request))
+        end_of_file = asyncio.create_task(read_request())  # The node may stop waiting.
     await store.close()
+    end_of_file.cancel()
     writer.close()
 
 

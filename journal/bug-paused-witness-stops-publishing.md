@@ -1,13 +1,25 @@
-# Open: publishing can stop when a paused witness resumes
+# A resumed witness made the cluster delete the blobs of its own head
 
 **Found by** an independent tester of the membership fixes. A and B publish while C is down. B is
-paused, A returns to an unmarked snapshot, and A and C publish. Then B resumes. In one of two runs, all
-three were admitted, every merge failed on a missing blob for the 80 s that it was watched, and the
-status listed only `orphaned_data`. A restart of B instead of the pause passed once, as did 0.4.0, so
-it is unknown whether a fix caused this.
+paused, A returns to an unmarked snapshot, and A and C publish. Then B resumes. In two of three further
+runs, every merge failed on a missing blob, and the status listed only `orphaned_data`.
 
-**Cause.** Not established. The guess was that B stays admitted with a conflicting etcd log, but
-replacing its member too failed in both runs. Next: find which blob is missing, and whether discarding
-the lost history collects it.
+**Causes and fixes.**
 
-**Test.** None, since no trigger that always shows it is known.
+| Cause | Fix |
+| --- | --- |
+| B's catalog had the higher revision, so A and C adopted it and indexed B's chain. Garbage collection then deleted the version that etcd still named as the head, on every node | Nothing is collected while the history index is not the chain of the store's head |
+| Only a catalog write reported `metadata_outdated`, and the merges failed before theirs. Voters also kept confirming a catalog that lacked the store's versions | The periodic confirmation compares the positions, reports the problem and confirms nothing |
+| Unlike a restarted node, B still counted as admitted, so its etcd member [was not replaced](bug-late-witness-blocks-etcd.md). With an equal term, Raft took the two logs for one, and members served different databases for up to 30 s | A peer whose records prove the old disk stale is replaced, admitted or not |
+| A stopped its etcd right after one attempt to remove both members. If B's higher term had caused an election, C was left without a quorum | A retries, and runs until another member answers after the removal, for at most 30 s |
+
+**Failed attempt:** the third fix alone. It makes the store keep A's and C's history, which is the case
+in which the first cause strikes.
+
+The outcome is now the documented one: orphans, or `metadata_outdated` and a recovery. Publishing does
+not resume by itself then, because either history may lack a retraction.
+
+**Cost.** None in a healthy cluster.
+
+**Tests.** `tests/server/test_diverged_histories.py` and
+`test_paused_member_whose_log_an_old_majority_has_overwritten_is_replaced`.

@@ -42,6 +42,7 @@ class StorageNode:
         self.directory = config.data_directory
         self.rejoin = self.store = self._stack = None
         self.repair_count, self.can_repair = 0, True
+        self._is_paused = False
 
     @property
     def state(self):
@@ -66,7 +67,7 @@ class StorageNode:
         self.rejoin = Rejoin(
             self.config, transport, self.store, self.cluster.list_members, self.repair_blobs
         )
-        application = web.Application(middlewares=[convert_errors])
+        application = web.Application(middlewares=[convert_errors, self._refuse_while_paused])
         application.add_routes(self.rejoin.routes)
         runner = web.AppRunner(
             application, access_log=None, shutdown_timeout=0.01, handler_cancellation=True
@@ -77,6 +78,24 @@ class StorageNode:
             runner, self.config.listen_host, urlsplit(self.config.member.url).port
         ).start()
         self.task = asyncio.create_task(self.rejoin.run())
+
+    @web.middleware
+    async def _refuse_while_paused(self, request, handler):
+        if self._is_paused:
+            raise UnavailableError("the node is paused")
+        return await handler(request)
+
+    def pause(self):
+        """Stop its etcd and its exchanges of progress. It stays admitted."""
+        self._is_paused = True
+        self.rejoin._exchange.exchange_with_peer = mock.AsyncMock(return_value=None)
+        self.rejoin._etcd_member._is_failing_alone = mock.AsyncMock(return_value=False)
+        self.find_etcd().suspend()
+
+    def resume(self):
+        self._is_paused = False
+        del self.rejoin._exchange.exchange_with_peer, self.rejoin._etcd_member._is_failing_alone
+        self.find_etcd().resume()
 
     def find_etcd(self):
         for child in psutil.Process().children():

@@ -225,6 +225,30 @@ async def test_node_without_a_running_peer_reports_a_lost_sqlite_file(create_clu
         assert not node.rejoin.is_admitted
 
 
+async def test_paused_member_whose_log_an_old_majority_has_overwritten_is_replaced(create_cluster):
+    async with create_cluster(3) as cluster:
+        paused, old, lagging = sorted(cluster.nodes, key=lambda n: n.config.member.etcd_peer_url)
+        await cluster.start(*cluster.nodes)
+        values = await cluster.write_values(old, "before")
+        await cluster.check_values(values, *cluster.nodes)
+        await cluster.kill(*cluster.nodes)
+        old.copy_disk()
+        await cluster.start(paused, old)
+        await cluster.write_values(old, "lost", 60)
+        paused.pause()
+        await cluster.kill(old)
+        old.restore_disk()
+        for _ in range(3):  # Each start raises the term, so that the paused member cannot lead.
+            await cluster.kill(old, lagging)
+            await cluster.start(old, lagging)
+        values |= await cluster.write_values(old, "after")
+        paused.resume()
+        await cluster.wait_until(lambda: old.repair_count and paused.repair_count)
+        await cluster.wait_until_admitted(*cluster.nodes)
+        await cluster.check_all_vote(lagging)
+        await cluster.check_values(values, *cluster.nodes)
+
+
 async def test_member_whose_log_an_old_majority_has_overwritten_is_replaced(create_cluster):
     async with create_cluster(3) as cluster:
         # A new etcd member takes its ID from the list of the first peer URL.

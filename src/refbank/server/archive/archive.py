@@ -371,8 +371,15 @@ class Archive:
         digests = await self.collector.list_loose_blobs()
         if self.compaction.is_being_written:
             return
+        indexed_version = self.version
         head = await self.read_head()
         async with self._catch_up_lock:
+            # After a rollback, the index may hold a chain that the store lacks. That chain does not
+            # show which blobs the store's versions need.
+            if min(indexed_version, self.version) > (head.version if head else 0) or (
+                head and self.store.history.get_manifest_digest(head.version) != head.digest
+            ):
+                return
             version = self.version
             duplicates, candidates = await asyncio.to_thread(
                 self.unpacked.classify_loose_blobs, digests

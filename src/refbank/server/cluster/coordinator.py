@@ -157,10 +157,12 @@ class Coordinator:
         """On a voting node: check the catalog with a quorum. Heartbeats pass its age on."""
         if not self.peers.member.is_voter or not self.peers.has_quorum():
             return
-        started_at = time.monotonic()
+        started_at, known = time.monotonic(), self.catalog.position
         result = await self.transact(reads=[keys.CATALOG_CHANGED])
-        marker = result.records.get(keys.CATALOG_CHANGED)
-        if marker is not None and marker.revision > self.catalog.position[1]:
+        revision = result.get_revision(keys.CATALOG_CHANGED)
+        if revision < known[1] or self._outdated_problem is not None:
+            await self._check_store_position(known)
+        if revision > self.catalog.position[1]:
             await self.refresh_catalog()
         self.catalog.record_confirmation(started_at)
 

@@ -49,7 +49,7 @@ from refbank.server.etcd.wal import (
     verify_wal,
 )
 from refbank.server.rejoin.exchange import ProgressExchange
-from refbank.server.rejoin.progress import StaleDiskError
+from refbank.server.rejoin.progress import StaleDiskError, find_staleness
 from refbank.server.rejoin.state import EtcdOrigin, StateFile, WalChecksum
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import encode_transaction
@@ -249,7 +249,7 @@ class EtcdMember:
                 if self._exchange.staleness is None:
                     await etcd.stop_gracefully()
                 elif self._exchange.is_admitted:
-                    with contextlib.suppress(UnavailableError):
+                    with contextlib.suppress(UnavailableError, TimeoutError):
                         await self._leave_with_late_members(etcd)
                 raise
             finally:
@@ -341,19 +341,34 @@ class EtcdMember:
         Raft cannot repair such a log, so the cluster would lose its quorum with this member.
         """
         replies = await self._exchange.exchange_with_all()
+        node_id, progress = self._config.node_id, self._state_file.state.progress
+        # A peer that was paused or cut off is still admitted, but to the history that was lost.
         is_admitted = {
-            peer.etcd_peer_url: replies[peer.node_id].is_admitted
+            peer.etcd_peer_url: reply.is_admitted
+            and find_staleness(node_id, progress, reply.records) is None
             for peer in self._list_other_voters()
-            if peer.node_id in replies
+            if (reply := replies.get(peer.node_id))
         }
-        members = decode_members(await etcd.post_request("cluster/member/list", {}))
+
+        async def list_members() -> list[RaftMember]:
+            return decode_members(await etcd.post_request("cluster/member/list", {}))
+
+        async def remove_members() -> None:
+            for member in (*late, *own):
+                if member in await list_members():
+                    await etcd.post_request("cluster/member/remove", {"ID": member.member_id})
+
+        members = await list_members()
         own = [m for m in members if m.peer_url == self._peer_url]
         others = [m for m in members if not m.is_learner and m not in own]
         late = [m for m in others if is_admitted.get(m.peer_url) is False]
         admitted_count = sum(is_admitted.get(m.peer_url, False) for m in others)
         if late and is_majority(admitted_count, len(others) - len(late)):
-            for member in (*late, *own):
-                await etcd.post_request("cluster/member/remove", {"ID": member.member_id})
+            # A late member with a higher term causes an election. The others need this member's
+            # vote until they have applied its removal.
+            async with asyncio.timeout(MAX_FAILURE_SECONDS):
+                await retry_until_available("removing conflicting etcd members", remove_members)
+                await retry_until_available("confirming the removal", self._cluster.list_members)
 
     async def _serve_clients(
         self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]

@@ -1,0 +1,42 @@
+"""A node returns with a catalog whose versions the metadata store has lost."""
+
+import pytest
+
+from refbank.errors import UnavailableError
+from refbank.server.cluster import keys
+from refbank.storage.metadata import Record
+
+
+async def publish_rows(node, seed):
+    await node.submit_rows(seed)
+    return await node.publish_version()
+
+
+async def create_diverged_catalog(nodes):
+    """Give node 0 a lost chain's catalog, and return the manifest of the store's head."""
+    node, other = nodes[:2]
+    await node.archive.collect_garbage()
+    for seed in (1, 2, 3):
+        await publish_rows(node, seed)
+    lost_records = (await node.coordinator.transact(reads=[keys.CATALOG])).records
+    await node.coordinator.write_catalog({}, {keys.FEATURE_LEVEL: b"1"}, [keys.HEADS + "p"])
+    head = await publish_rows(other, 4)
+    await node.archive.reset_history(other.catalog.heads["p"])
+    node.catalog.apply_snapshot({key: Record(r.value, 1000) for key, r in lost_records.items()})
+    await node.archive.catch_up(node.catalog.heads["p"])
+    assert (head.version, node.archive.version) == (1, 3)
+    return head
+
+
+async def test_collection_keeps_the_blobs_of_the_stores_head(nodes):
+    head = await create_diverged_catalog(nodes)
+    await nodes[0].archive.collect_garbage()
+    assert not nodes[0].blobs.find_missing(head.list_blobs())
+
+
+async def test_catalog_is_not_confirmed_and_the_status_reports_it_without_a_write(nodes):
+    await create_diverged_catalog(nodes)
+    nodes[0].has_quorum = lambda: True
+    with pytest.raises(UnavailableError, match="cluster recover"):
+        await nodes[0].coordinator.confirm_catalog()
+    assert [p.kind for p in nodes[0].coordinator.list_problems()] == ["metadata_outdated"]

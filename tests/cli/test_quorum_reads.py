@@ -34,6 +34,8 @@ def test_calls_for_the_newest_state_fail_without_a_quorum(tmp_path, create_rows)
                 call("door", *arguments, timeout_seconds=0.5)
         with pytest.raises(UnavailableError):
             client.list_part_types(from_quorum=True, timeout_seconds=0.5)
+        with pytest.raises(UnavailableError):
+            client.wait_until_published(receipt, timeout_seconds=0.5)
         assert traced.retraction == record.retraction
         assert client.list_part_types() == [part_type]
         assert client.get_manifest("door", 1).version == 1

@@ -1,5 +1,6 @@
 """A score over shards on several nodes is the minimum over every shard of one version."""
 
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -20,7 +21,10 @@ class Bank:
         self.replicas = [Replica(url=str(i), site="main", version=1, shards=(i,)) for i in (0, 1)]
         self.lower_bounds = {1: 0.0, 2: 0.0}  # that each version's router gives for shard 1
         self.newest_version, self.down_url, self.forked_url = 1, None, None
-        self._fan_out = fan_out.FanOut(None, NodeHealth(Transport("token")), self, "main")
+        self.unloaded = set()  # (URL, version)
+        health = NodeHealth(Transport("token"))
+        health.start_probe = lambda *_: asyncio.create_task(asyncio.sleep(0, 0.0))
+        self._fan_out = fan_out.FanOut(None, health, self, "main")
         monkeypatch.setattr(fan_out, "request_shard_scores", self._answer_request)
         monkeypatch.setattr(fan_out, "decode_manifest", self._create_manifest)
         monkeypatch.setattr(fan_out.Router, "decode", self._create_router)
@@ -45,7 +49,9 @@ class Bank:
     async def _answer_request(self, transport, url, request, patches, *_):
         if url == self.down_url:
             raise UnavailableError(f"node {url} is down")
-        version, shard = request.query.version or self.newest_version, int(url)
+        version, shard = request.query.version or self.newest_version, request.shards[0]
+        if (url, version) in self.unloaded:
+            raise UnavailableError(f"node {url} has not loaded version={version}")
         distances, vector_ids = np.full(len(patches), 2.0 - shard), np.full(len(patches), shard)
         digest = "fork" if url == self.forked_url else str(version)
         return ScoreResult(version, digest, distances, vector_ids), ShardReply()
@@ -92,3 +98,14 @@ async def test_unreachable_shard_refuses_the_query_although_it_is_pruned(bank):
     bank.lower_bounds[1], bank.down_url = 9.0, "1"
     with pytest.raises(UnavailableError, match="is down"):
         await bank.score_patch()
+
+
+async def test_lagging_replica_is_avoided_once_the_other_shards_lack_its_version(bank):
+    bank.replicas[1:] = [
+        Replica(url="1", site="main", version=2, shards=(1,)),
+        Replica(url="2", site="other", version=2, shards=(0,)),
+    ]
+    bank.unloaded = {("0", 2), ("1", 1), ("2", 1)}
+    with pytest.raises(UnavailableError, match="not loaded version=1"):
+        await bank.score_patch()
+    assert await bank.score_patch() == (2, 1.0, 1)

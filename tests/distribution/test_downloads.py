@@ -2,6 +2,7 @@
 
 import contextlib
 
+import msgspec
 import numpy as np
 import pytest
 from aiohttp import web
@@ -14,7 +15,7 @@ from refbank.client import version_source
 from refbank.errors import UnavailableError
 from refbank.protocol.connection import Connection
 from refbank.protocol.identity import CLUSTER_HEADER, ClusterIdentity, encode_identity
-from refbank.protocol.manifests import ShardLayout
+from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
 from refbank.protocol.messages import PartType
 from refbank.protocol.replication import Source
 from refbank.replication import reconstruction
@@ -80,7 +81,7 @@ async def open_source(blobs, **nodes_by_site):
         connection = Connection([sources[0].url], "token", None)
         stack.push_async_callback(connection.close)
         source = version_source.ClusterVersionSource(connection, "door", blobs, "plant")
-        source._head = type("Head", (), {"sources": sources, "part_type": PART_TYPE})
+        source._head = type("Head", (), {"sources": sources, "part_type": PART_TYPE, "digest": ""})
         yield source
 
 
@@ -121,6 +122,17 @@ async def test_wrong_bytes_are_discarded_and_their_node_is_avoided(blobs, node_o
         plant.sent_bytes = 0
         await source.fetch_blobs([DIGEST])
         assert plant.sent_bytes == 0
+
+
+async def test_a_base_from_before_a_shrink_may_exceed_the_capacity(blobs):
+    fields = {field.name: 1 for field in msgspec.structs.fields(Manifest) if field.required}
+    texts = "part_type", "previous_digest", "rows_digest", "ledger", "row_changes", "router"
+    fields |= dict.fromkeys(texts, "") | dict.fromkeys(("level_radii", "shards", "checkpoint"), ())
+    manifest = Manifest(**fields | {"vector_count": 2_000_000})
+    async with open_source(blobs, center=MockNode(claimed_size=2_000_000 * 64 * 4)) as source:
+        source._head.digest = blobs.write([encode_manifest(manifest)])
+        await source.fetch_blobs([DIGEST])
+    assert blobs.read(DIGEST) == CONTENT
 
 
 @pytest.mark.parametrize("partial", [bytes(1000), CONTENT + b"xx", CONTENT])

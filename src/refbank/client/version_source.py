@@ -317,14 +317,16 @@ class ClusterVersionSource:
                 reason = str(error)
         raise UnavailableError(f"no node delivered blob {digest}: {reason}")
 
-    def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
+    async def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
         assert self._head is not None
-        max_bytes = compute_max_blob_bytes(self._head.part_type)
+        max_bytes = await asyncio.to_thread(
+            compute_max_blob_bytes, self._head.part_type, self._blobs, self._head.digest
+        )
         path = f"{self._path}/blobs/{digest}"
         return RemoteBlob(self._connection.transport, url, path, max_bytes)
 
     async def _fetch_from_site(self, download: Download, url: str) -> None:
-        remote = self._create_remote_blob(url, download.digest)
+        remote = await self._create_remote_blob(url, download.digest)
         while True:
             written_bytes = download.written_bytes
             try:
@@ -346,7 +348,7 @@ class ClusterVersionSource:
 
     async def _fetch_from_center(self, download: Download, url: str) -> str | None:
         """Return None with the blob stored, or early, a node of this site that has recovered."""
-        remote = self._create_remote_blob(url, download.digest)
+        remote = await self._create_remote_blob(url, download.digest)
         fetch = asyncio.create_task(self._reconstructor.fetch_blob(download, remote))
         recovery = asyncio.create_task(self._wait_for_site_node(download))
         try:
@@ -361,7 +363,8 @@ class ClusterVersionSource:
             for url in filter(self._is_at_site, self._list_urls()):
                 if self._penalty_ends.get(url, 0.0) < time.monotonic() + _MAX_POLL_SECONDS:
                     with contextlib.suppress(RefbankError):
-                        await self._create_remote_blob(url, download.digest).read_bytes(0, 1)
+                        remote = await self._create_remote_blob(url, download.digest)
+                        await remote.read_bytes(0, 1)
                         self._penalty_ends.pop(url, None)
                         self._failing_since.pop(url, None)
                         return url

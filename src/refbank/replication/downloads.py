@@ -6,14 +6,16 @@ import asyncio
 import re
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
+from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.limits import MAX_CAPACITY
 from refbank.protocol.messages import PartType
 from refbank.protocol.transport import Transport
-from refbank.storage.blobs import BlobStore
+from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.partial_blobs import PartialBlob
 
 ChunkReader = Callable[[int], AsyncGenerator[bytes]]  # from an offset to the end
@@ -29,9 +31,17 @@ class WrongBytesError(UnavailableError):
     """One node has sent all of a blob, and it does not match its digest."""
 
 
-def compute_max_blob_bytes(part_type: PartType) -> int:
-    """Return a generous bound on a segment's size, so that a faulty node cannot fill the disk."""
-    return 2**28 + part_type.capacity * (12 * part_type.dimension + 1024)
+def compute_max_blob_bytes(part_type: PartType, blobs: BlobStore, head_digest: str) -> int:
+    """Return a generous bound on a segment's size, so that a faulty node cannot send without end.
+
+    A base may predate a shrink, and then has more rows than the capacity. Blocks.
+    """
+    row_count = part_type.capacity
+    if head_digest:
+        with suppress(MissingBlobError):  # The manifest is fetched before its segments.
+            vector_count = read_manifest(blobs, head_digest).vector_count
+            row_count = max(row_count, min(vector_count, MAX_CAPACITY))
+    return 2**28 + row_count * (12 * part_type.dimension + 1024)
 
 
 async def retry_while_pending(fetch: Callable[[], Awaitable[None]]) -> None:

@@ -68,6 +68,7 @@ class FanOut:
         self._transport, self._routes = transport, routes
         self.replicas = Replicas(health, routes, site)
         self._routing: tuple[Manifest, Router] | None = None
+        self._refused_version = 0  # of a lagging replica, beside which the other shards failed
 
     async def score_patches(
         self,
@@ -78,9 +79,18 @@ class FanOut:
     ) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
         route = self._routes.get_route()
-        groups = self.replicas.group_shards(route, query.version or query.min_version or 0)
+        preferred_version = query.version or max(query.min_version or 0, self._refused_version + 1)
+        groups = self.replicas.group_shards(route, preferred_version)
         if len(groups) > 1:
-            return await self._score_in_two_rounds(groups, patches, query, excluded_ids, options)
+            try:
+                return await self._score_in_two_rounds(
+                    groups, patches, query, excluded_ids, options
+                )
+            except UnavailableError as error:
+                version = min(groups.values())
+                if version < max(groups.values()) and not isinstance(error, OverloadedError):
+                    self._refused_version = version
+                raise
         if query.version is None and route.version > (query.min_version or 0):
             query = msgspec.structs.replace(query, digest=route.digest)
         return await self._score_shards(

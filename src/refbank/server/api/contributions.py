@@ -175,6 +175,7 @@ class ContributionApi:
             if record is not None and record.withdrawals and record.retraction is None:
                 record = await ingest.read_contribution(contribution_id)  # More may be pending.
             if record is not None and record.get_event_version(query.wait_until) is not None:
+                await archive.read_head()  # The part type may have been deleted and created again.
                 return create_json_response(record)
             await archive.version_changed.wait_after(count, deadline - time.monotonic())
         return create_json_response(await ingest.read_contribution(contribution_id))

@@ -12,15 +12,20 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from refbank.banks.store import PartTypeStore
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
-from refbank.quorum import compute_majority
+from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
 from refbank.server.archive.downloader import Downloader
-from refbank.server.archive.entry_copies import EntryCopies, exclude_pending, exclude_published
+from refbank.server.archive.entry_copies import (
+    MISSING_BLOBS_PATH,
+    EntryCopies,
+    exclude_pending,
+    exclude_published,
+)
 from refbank.server.archive.prepared_compaction import PreparedCompaction
 from refbank.server.archive.transfers import BlobFetcher
 from refbank.server.archive.unpacked_blobs import UnpackedBlobs
@@ -397,6 +402,26 @@ class Archive:
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
 
+    async def _republish_lost_bank(self, head: Head) -> None:
+        """Start a merge, which recomputes the bank, if no live node has a blob of `head`."""
+        digests = (await self.read_manifest(head.digest)).list_recomputable_blobs()
+        if not (missing := await asyncio.to_thread(self.store.blobs.find_missing, digests)):
+            return
+        group, path = self.list_group(), MISSING_BLOBS_PATH.format(part_type=self.name)
+        admitted = self._peers.list_admitted(group)
+        for member in admitted:  # A failed transfer does not show that a node lacks the blob.
+            try:
+                body = await self._peers.call_peer(member, "POST", path, message=missing)
+            except RefbankError:
+                return
+            missing = msgspec.json.decode(body, type=list[str])
+        if missing and is_majority(len(admitted), len(group)):
+            head_key, pending_key = keys.HEADS + self.name, keys.PENDING + self.name
+            snapshot = await self.coordinator.transact(reads=[head_key])
+            if decode_head(snapshot.records, self.name) == head:
+                conditions = {head_key: snapshot.get_revision(head_key), pending_key: 0}
+                await self.coordinator.transact(conditions=conditions, puts={pending_key: b"1"})
+
     async def maintain_archive(self) -> None:
         head = self._catalog.heads.get(self.name)
         await self.catch_up(head)
@@ -410,4 +435,6 @@ class Archive:
             except MissingBlobError as error:
                 self.unrepaired_digest = error.digest
                 raise
+            if head is not None:
+                await self._republish_lost_bank(head)
         self.unrepaired_digest = None

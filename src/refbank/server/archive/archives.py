@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.banks.store import PartTypeStore
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.downloader import Downloader
@@ -21,7 +21,7 @@ from refbank.server.archive.scrubbing import scrub_store
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
-from refbank.server.concurrency import SingleFlight
+from refbank.server.concurrency import SingleFlight, start_background_task
 
 _SCRUB_IDLE_RATIO = 10
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
@@ -35,6 +35,7 @@ class Archives:
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
         self._scrubbing_errors: list[str] = []  # of the last pass
+        self._verification: asyncio.Task[None] | None = None
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
@@ -117,10 +118,29 @@ class Archives:
         )
         return [name for name, part_type in part_types.items() if part_type.group == group]
 
+    async def _verify_all_blobs(self) -> None:
+        """The pass outlasts a request that times out, so that a repeated one gets its result."""
+
+        async def verify_blobs() -> None:
+            for name in self.list_stored_names():
+                blobs = (await self.open_archive(name)).store.blobs
+                if errors := await scrub_store(blobs, name, is_paced=False):
+                    raise UnavailableError(errors[0])
+
+        task = self._verification or start_background_task(verify_blobs(), "verifying blobs")
+        self._verification = task
+        await asyncio.wait([task])
+        self._verification = None
+        task.result()
+
     async def repair_all_blobs(self) -> None:
         """Return once this node holds all data of its group. Needs a quorum of other nodes."""
         result = await self._coordinator.store.transact(reads=[keys.CATALOG])
         self._coordinator.catalog.apply_snapshot(result.records)
+        peers, catalog = self._coordinator.peers, self._coordinator.catalog
+        # An admitted node repairs before a removal, which here leaves it with the only copies.
+        if peers.list_admitted([peers.member]) and len(catalog.list_group(peers.member.group)) == 2:
+            await self._verify_all_blobs()
         for name in self.list_stored_names():
             with contextlib.suppress(NotFoundError):  # It has been deleted meanwhile.
                 await (await self.open_archive(name)).repair_blobs(is_complete=True)

@@ -39,7 +39,7 @@ def _check_blobs(
     return seconds
 
 
-async def scrub_store(blobs: BlobStore, part_type: str) -> list[str]:
+async def scrub_store(blobs: BlobStore, part_type: str, *, is_paced: bool = True) -> list[str]:
     """Make each corrupt copy count as absent, for the repair. Return the other read errors."""
     errors: list[str] = []
 
@@ -48,7 +48,7 @@ async def scrub_store(blobs: BlobStore, part_type: str) -> list[str]:
             seconds = await asyncio.to_thread(
                 _check_blobs, blobs, digests, part_type, is_loose, errors
             )
-            await asyncio.sleep(seconds)
+            await asyncio.sleep(seconds if is_paced else 0)
 
     # The order is random, so that frequent restarts leave no blob unverified.
     loose = await asyncio.to_thread(blobs.list_digests_compactly)

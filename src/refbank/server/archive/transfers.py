@@ -168,7 +168,11 @@ class BlobFetcher:
 
     async def _resume_download(self, member: Member, digest: str, is_relay: bool) -> None:
         path = f"/internal/part-types/{self._part_type}/blobs/{digest}?relay={int(is_relay)}"
-        max_bytes = compute_max_blob_bytes(self._catalog.part_types[self._part_type])
+        part_type = self._catalog.part_types[self._part_type]
+        head = self._catalog.heads.get(self._part_type)
+        max_bytes = await asyncio.to_thread(
+            compute_max_blob_bytes, part_type, self._blobs, head.digest if head else ""
+        )
         remote = RemoteBlob(self._downloader.transport, member.url, path, max_bytes)
         download = self.downloads[digest]
         if is_relay:

@@ -225,7 +225,10 @@ async def test_node_without_a_running_peer_reports_a_lost_sqlite_file(create_clu
         assert not node.rejoin.is_admitted
 
 
-async def test_paused_member_whose_log_an_old_majority_has_overwritten_is_replaced(create_cluster):
+@pytest.mark.parametrize(("lost_term_count", "new_term_count"), [(1, 3), (3, 1)])
+async def test_paused_member_whose_log_an_old_majority_has_overwritten_is_replaced(
+    create_cluster, lost_term_count, new_term_count
+):
     async with create_cluster(3) as cluster:
         paused, old, lagging = sorted(cluster.nodes, key=lambda n: n.config.member.etcd_peer_url)
         await cluster.start(*cluster.nodes)
@@ -233,12 +236,14 @@ async def test_paused_member_whose_log_an_old_majority_has_overwritten_is_replac
         await cluster.check_values(values, *cluster.nodes)
         await cluster.kill(*cluster.nodes)
         old.copy_disk()
-        await cluster.start(paused, old)
+        for _ in range(lost_term_count):  # Each start raises the term.
+            await cluster.kill(paused, old)
+            await cluster.start(paused, old)
         await cluster.write_values(old, "lost", 60)
         paused.pause()
         await cluster.kill(old)
         old.restore_disk()
-        for _ in range(3):  # Each start raises the term, so that the paused member cannot lead.
+        for _ in range(new_term_count):
             await cluster.kill(old, lagging)
             await cluster.start(old, lagging)
         values |= await cluster.write_values(old, "after")

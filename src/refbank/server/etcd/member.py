@@ -188,6 +188,8 @@ class EtcdMember:
         while True:
             if self._start_count:
                 await asyncio.sleep(compute_restart_delay_seconds(self._start_count - 1))
+            while self._exchange.is_suspended:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             self._start_count += 1
             try:
                 await self._check_wal()
@@ -243,6 +245,7 @@ class EtcdMember:
                     self._watch_responsiveness(etcd),
                     self._serve_clients(etcd, set_admitted),
                     self._scrub_log(),
+                    self._raise_when_suspended(),
                     self._links.watch_links(etcd),
                 )
             except asyncio.CancelledError:
@@ -254,7 +257,15 @@ class EtcdMember:
                 raise
             finally:
                 self._etcd = self._wal_reader = None
+                self._exchange.resumed_node_ids = frozenset()
                 set_admitted(False)
+
+    async def _raise_when_suspended(self) -> NoReturn:
+        """A conflicting log with the higher term would win elections, and then commit nothing."""
+        signal = self._exchange.suspension_started
+        while not self._exchange.is_suspended:
+            await signal.wait_after(signal.count, 3600.0)
+        raise UnavailableError("a majority has resumed on an old disk without this member")
 
     async def _watch_responsiveness(self, etcd: EtcdProcess) -> EtcdFailure:
         """Promote this member if it is a learner. Return once it alone keeps failing."""
@@ -340,14 +351,18 @@ class EtcdMember:
         Their logs may have committed other entries at indexes that the cluster has since reused.
         Raft cannot repair such a log, so the cluster would lose its quorum with this member.
         """
-        replies = await self._exchange.exchange_with_all()
         node_id, progress = self._config.node_id, self._state_file.state.progress
         # A peer that was paused or cut off is still admitted, but to the history that was lost.
+        self._exchange.resumed_node_ids = frozenset(
+            key
+            for key, reply in (await self._exchange.exchange_with_all()).items()
+            if reply.is_admitted and find_staleness(node_id, progress, reply.records) is None
+        ) | {node_id}
+        replies = await self._exchange.exchange_with_all()  # The other peers stop their etcd.
         is_admitted = {
-            peer.etcd_peer_url: reply.is_admitted
-            and find_staleness(node_id, progress, reply.records) is None
+            peer.etcd_peer_url: replies[peer.node_id].is_admitted
             for peer in self._list_other_voters()
-            if (reply := replies.get(peer.node_id))
+            if peer.node_id in replies
         }
 
         async def list_members() -> list[RaftMember]:

@@ -14,7 +14,7 @@ from aiohttp import web
 from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
-from refbank.quorum import compute_majority
+from refbank.quorum import compute_majority, is_majority
 from refbank.server.concurrency import Signal, SingleFlight
 from refbank.server.identity.poller import LATE_PEER_WAIT_SECONDS
 from refbank.server.rejoin.progress import Progress, find_staleness, merge_records
@@ -24,6 +24,7 @@ from refbank.server.rejoin.stores import GetMembers
 EXCHANGE_PATH = "/internal/admission/progress"
 _EXCHANGE_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.2
+_SUSPENSION_SECONDS = 5.0  # Each exchange with the stale node extends it.
 
 
 class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,6 +32,8 @@ class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
     is_admitted: bool
     durable_boot_ids: dict[str, str]  # the newest boot of each peer that the sender has fsynced
     etcd_link_count: int = 0  # the other members that the sender's etcd is connected to
+    # While a sender that voted on an old disk leaves etcd: the voters that resumed with it.
+    resumed_node_ids: frozenset[str] = frozenset()
 
 
 def _list_boot_ids(records: Mapping[str, Progress]) -> dict[str, str]:
@@ -48,6 +51,14 @@ class ProgressExchange:
         self.is_admitted, self.etcd_link_count = False, 0
         self.staleness: str | None = None  # why this disk is stale
         self.staleness_found = Signal()
+        self.resumed_node_ids = frozenset[str]()
+        self._suspended_until = 0.0
+        self.suspension_started = Signal()
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether a majority has resumed on an old disk without this node, whose etcd must stop."""
+        return time.monotonic() < self._suspended_until
 
     def list_peers(self) -> list[Member]:
         """Return the other members of the storage group, and for a voter all other voters."""
@@ -65,9 +76,10 @@ class ProgressExchange:
             records[state.node_id] = state.progress
         return ProgressMessage(
             records=records,
-            is_admitted=self.is_admitted,
+            is_admitted=self.is_admitted and not self.is_suspended,
             durable_boot_ids=_list_boot_ids(state.peer_records),
             etcd_link_count=self.etcd_link_count,
+            resumed_node_ids=self.resumed_node_ids,
         )
 
     def _apply_message(self, message: ProgressMessage) -> None:
@@ -76,6 +88,11 @@ class ProgressExchange:
             self.staleness = find_staleness(state.node_id, state.progress, message.records)
             if self.staleness is not None:
                 self.staleness_found.notify()
+        if message.resumed_node_ids and state.node_id not in message.resumed_node_ids:
+            voter_ids = {member.node_id for member in self._get_members() if member.is_voter}
+            if is_majority(len(voter_ids & message.resumed_node_ids), len(voter_ids)):
+                self._suspended_until = time.monotonic() + _SUSPENSION_SECONDS
+                self.suspension_started.notify()
         peer_ids = {peer.node_id for peer in self.list_peers()}
         merged = merge_records(self.peer_records, message.records)
         self.peer_records = {key: record for key, record in merged.items() if key in peer_ids}

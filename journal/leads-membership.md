@@ -4,4 +4,4 @@
 | --- | --- |
 | A grown cluster's first node forms a second cluster from its original bundle | [Fixed](bug-node-never-learns-the-members.md) |
 | After `add-node` with a wrong address on a one-node cluster, `remove-node` fails | Reproduced in two ways. With SQLite it failed at once, because one read required a live majority; that is fixed. After a restart of the first node, that node waits for the second, rightly: its disk could be a snapshot from before the second one's start. `cluster recover --lost` ends that without a loss. `test_second_voter_that_never_starts_can_be_removed` covers both |
-| `remove-node` counts copies that exist but are corrupt | True by the code, and not run. If two or more nodes remain, at least two must have each blob, so a loss needs a corrupt majority. If one remains, its disk is a majority by itself. Reading every blob would take hours on a large group |
+| `remove-node` counts copies that exist but are corrupt | Reproduced and [fixed](bug-removal-leaves-corrupt-copy.md) |

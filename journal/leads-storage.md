@@ -5,7 +5,7 @@
 | Retractions are ordered by the wall clock | Reproduced and [fixed](bug-removal-waits-for-bulk-retraction.md) |
 | A resend under a new sequence does not reserve it | Reproduced and [fixed](bug-duplicate-upload-records-nothing.md) |
 | A dropped connection stalls a merge with all nodes up | Seen once; the [same sockets](bug-dropped-connection-stops-publishing.md) carry merge tasks |
-| After a large shrink that is written as deltas, a new replica may refuse the old base as too large | True by the code, and not run. It needs a disk too full for a compaction, which the status lists, and ends with that compaction. It gives no wrong answer |
+| After a large shrink that is written as deltas, a new replica may refuse the old base as too large | Reproduced with a mock node, and [fixed](bug-old-base-refused-after-shrink.md) |
 | Pending and deferred withdrawals have no total size limit, so reading them may time out | Not run beyond eight of the largest size, which pass |
-| A cut-off node may answer `wait_until_published` from a deleted part type of the same name | Not run |
-| A head whose shards are lost on every node is scoreable only after the next merge | Not run again. It needs the loss of every copy |
+| A cut-off node may answer `wait_until_published` from a deleted part type of the same name | [Fixed](bug-publication-wait-skips-quorum.md) |
+| A head whose shards are lost on every node is scoreable only after the next merge | Reproduced and [fixed](bug-lost-shards-await-an-upload.md) |

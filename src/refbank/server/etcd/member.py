@@ -106,7 +106,7 @@ class EtcdMember:
         # Since the database was last verified:
         self._exit_count = self._timeout_count = self._start_count = 0
         self._failure: str | None = None
-        self._is_verified = False
+        self._is_verified = self._has_voted = False
         self._learner_seen_at: dict[str, float] = {}
 
     def _list_other_voters(self) -> list[Member]:
@@ -251,9 +251,6 @@ class EtcdMember:
             except asyncio.CancelledError:
                 if self._exchange.staleness is None:
                     await etcd.stop_gracefully()
-                elif self._exchange.is_admitted:
-                    with contextlib.suppress(UnavailableError, TimeoutError):
-                        await self._leave_with_late_members(etcd)
                 raise
             finally:
                 self._etcd = self._wal_reader = None
@@ -345,45 +342,66 @@ class EtcdMember:
             raise UnavailableError("the other etcd members have no quorum without this one")
         await self._remove_own_member(members)
 
-    async def _leave_with_late_members(self, etcd: EtcdProcess) -> None:
-        """Remove this member, which has voted on an old disk, and those that are only returning.
+    async def leave_with_late_members(self) -> None:
+        """If this member has voted on an old disk, remove it and those that are only returning.
 
         Their logs may have committed other entries at indexes that the cluster has since reused.
         Raft cannot repair such a log, so the cluster would lose its quorum with this member.
         """
+        has_voted, self._has_voted = self._has_voted, False
         node_id, progress = self._config.node_id, self._state_file.state.progress
-        # A peer that was paused or cut off is still admitted, but to the history that was lost.
-        self._exchange.resumed_node_ids = frozenset(
-            key
-            for key, reply in (await self._exchange.exchange_with_all()).items()
-            if reply.is_admitted and find_staleness(node_id, progress, reply.records) is None
-        ) | {node_id}
-        replies = await self._exchange.exchange_with_all()  # The other peers stop their etcd.
-        is_admitted = {
-            peer.etcd_peer_url: replies[peer.node_id].is_admitted
-            for peer in self._list_other_voters()
-            if peer.node_id in replies
+        replies = await self._exchange.exchange_with_all() if has_voted else {}
+        witness_ids = {
+            k for k, r in replies.items() if find_staleness(node_id, progress, r.records)
         }
+        voter_ids = {node_id, *(peer.node_id for peer in self._list_other_voters())}
+        resumed_ids = voter_ids & {node_id, *replies} - witness_ids
+        if not witness_ids or not is_majority(len(resumed_ids), len(voter_ids)):
+            return
+        # A witness that was paused or cut off counts as admitted until this makes it stop its etcd.
+        self._exchange.resumed_node_ids = frozenset(resumed_ids)
+        try:
+            replies = await self._exchange.exchange_with_all()
+            peers = [peer for peer in self._list_other_voters() if peer.node_id in replies]
+            peers.sort(key=lambda peer: peer.node_id not in witness_ids)
+            is_admitted = {peer.etcd_peer_url: replies[peer.node_id].is_admitted for peer in peers}
+            if any(is_admitted.values()) and not all(is_admitted.values()):
+                with contextlib.suppress(RefbankError, OSError, TimeoutError):
+                    async with asyncio.timeout(MAX_FAILURE_SECONDS):
+                        await self._run_until_removed(is_admitted)
+        finally:
+            self._exchange.resumed_node_ids = frozenset()
+
+    async def _run_until_removed(self, is_admitted: dict[str | None, bool]) -> None:
+        """Start etcd again, since a late leader's first message may have crashed it."""
 
         async def list_members() -> list[RaftMember]:
+            await etcd.post_request("kv/txn", encode_transaction())
             return decode_members(await etcd.post_request("cluster/member/list", {}))
 
         async def remove_members() -> None:
-            for member in (*late, *own):
-                if member in await list_members():
-                    await etcd.post_request("cluster/member/remove", {"ID": member.member_id})
+            voters = {m.peer_url: m for m in await list_members() if not m.is_learner}
+            late_urls = [url for url in is_admitted if url in voters and not is_admitted[url]]
+            admitted_count = sum(is_admitted.get(url, False) for url in voters)
+            if is_majority(admitted_count, len(voters) - len(late_urls) - 1):
+                for url in (*late_urls, self._peer_url):
+                    if url in voters:
+                        await etcd.post_request(
+                            "cluster/member/remove", {"ID": voters[url].member_id}
+                        )
 
-        members = await list_members()
-        own = [m for m in members if m.peer_url == self._peer_url]
-        others = [m for m in members if not m.is_learner and m not in own]
-        late = [m for m in others if is_admitted.get(m.peer_url) is False]
-        admitted_count = sum(is_admitted.get(m.peer_url, False) for m in others)
-        if late and is_majority(admitted_count, len(others) - len(late)):
-            # A late member with a higher term causes an election. The others need this member's
-            # vote until they have applied its removal.
-            async with asyncio.timeout(MAX_FAILURE_SECONDS):
-                await retry_until_available("removing conflicting etcd members", remove_members)
-                await retry_until_available("confirming the removal", self._cluster.list_members)
+        async def leave_cluster() -> None:
+            await retry_until_available("removing conflicting etcd members", remove_members)
+            # The others need this member's vote until they have applied its removal.
+            await retry_until_available("confirming the removal", self._cluster.list_members)
+
+        config, state = self._config, self._state_file.state
+        assert state.etcd_origin is not None and state.progress is not None
+        async with (
+            start_etcd(config, self.directory, state.etcd_origin, state.progress.epoch) as etcd,
+            start_peer_proxy(config, etcd.peer_socket_path, self._is_allowed) as admit_peers,
+        ):
+            await run_until_first_ends(leave_cluster(), admit_peers(), etcd.wait_for_exit())
 
     async def _serve_clients(
         self, etcd: EtcdProcess, set_admitted: Callable[[bool], None]
@@ -400,6 +418,7 @@ class EtcdMember:
         async with open_tls_proxy(
             config.listen_host, port, etcd.client_socket_path, context, self._is_allowed
         ) as close_refused_connections:
+            self._has_voted = True
             set_admitted(True)
             await run_until_first_ends(
                 run_periodically(close_refused_connections, 1.0), self._repeat_verification(etcd)

@@ -145,6 +145,8 @@ class Rejoin:
                     self._exchange.staleness = str(error)
                 self._set_admitted(False)
                 logger.warning("catching up before voting: %s", self._exchange.staleness)
+                if self._etcd_member is not None:
+                    await self._etcd_member.leave_with_late_members()
                 # Blobs come first: they may take hours, and etcd should lack a member only briefly.
                 await retry_until_available("repairing blobs", self._repair_disk)
                 await retry_until_available("rejoining", self._start_generation)

@@ -208,10 +208,11 @@ def test_a_confirmed_selection_prints_one_json_value(admin_cli, part_types, send
         assert station_id in result.error_output
 
 
+@pytest.mark.parametrize("step", ["retract_contributions", "reject_contribution"])
 def test_an_interrupted_rejection_still_retracts_the_recent_uploads(
-    admin_cli, admin_client, part_types, send_rows, monkeypatch
+    admin_cli, admin_client, part_types, send_rows, monkeypatch, step
 ):
-    def fail_retraction(*_, **__):
+    def fail_step(*_, **__):
         raise errors.UnavailableError("interrupted")
 
     name = part_types[0]
@@ -219,7 +220,7 @@ def test_an_interrupted_rejection_still_retracts_the_recent_uploads(
     send_rows(name, "faulty", gain=1000)
     arguments = ("review", "reject", name, "--station-id", "faulty", "--yes", "--retract-recent")
     with monkeypatch.context() as patch:
-        patch.setattr(Client, "retract_contributions", fail_retraction)
+        patch.setattr(Client, step, fail_step)
         assert admin_cli.run_command(*arguments).exit_code == 1
     admin_cli.read_text(*arguments)
     assert admin_client.get_contribution(name, accepted_id).retraction is not None

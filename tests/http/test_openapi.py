@@ -14,6 +14,7 @@ import pytest
 from refbank import errors
 from refbank.storage.packs import encode_pack_header
 from refbank.testing import LocalCluster, NodeSpec
+from refbank.testing.waiting import wait_until
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 
@@ -44,9 +45,16 @@ class ApiCaller:
             self._validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
             body = json.dumps(body)
         query = {name: v for name, v in arguments.items() if parameters[name]["in"] == "query"}
-        response = self._send_request(
-            method, f"{path.format(**arguments)}?{urlencode(query)}", body
-        )
+
+        def find_final_response():
+            """On a loaded machine, a node can miss heartbeats and then answer 503."""
+            url = f"{path.format(**arguments)}?{urlencode(query)}"
+            response = self._send_request(method, url, body)
+            if response.status not in (429, 503):
+                return response
+            print(operation_id, response.body)
+
+        response = wait_until(find_final_response)
         assert response.status == expected_status, (operation_id, response.body)
 
         described = self._components["responses"]["Error"]

@@ -108,6 +108,18 @@ def test_an_override_is_durable_and_ends_once_the_defect_fails(scene, line, stat
         assert reopened.inspect_part(scene.normal).outcome == "not_inspected"
 
 
+def test_an_override_ends_on_an_idle_line(scene, line, station, monkeypatch):
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.close()
+    monkeypatch.setattr("refbank.station.reports.REPORT_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr("refbank.station.calibration.calibrator._VERSION_CHECK_SECONDS", 0.5)
+    with scene.open_station() as reopened:
+        line.retract_contribution(receipt)
+        line.wait_until(lambda: not reopened.get_state().known_defects[0].is_overridden)
+        scene.submit_vectors(reopened, scene.defect[:5])
+
+
 def test_a_looser_calibration_blocks_without_naming_a_contribution(scene, line, station):
     station.calibrate_threshold([scene.create_defect(0.6) for _ in range(9)], 0.1)
     line.wait_until(lambda: station.get_state().blocking_defect_ids)  # on an idle line

@@ -1,10 +1,11 @@
 """The checker accepts correct reviews, and catches each planted violation."""
 
 import pytest
+from msgspec.structs import replace
 
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.reviews import HeldContribution
-from refbank.testing.history import events
+from refbank.testing.history import check_history, events
 from refbank.testing.history.model import PartTypeHistory
 from refbank.testing.history.review_checks import check_reviews
 
@@ -72,3 +73,19 @@ def test_correct_history_passes(names):
 def test_violation_is_caught(names, expected):
     (description,) = list_violations(names)
     assert expected in description
+
+
+@pytest.mark.parametrize(
+    ("fields", "hold_count", "expected"),
+    [
+        ({}, 26, ["part_type=door: 26 of 26 healthy uploads were held"]),
+        ({}, 25, []),
+        ({"station_id": "s1-faulty"}, 100, []),
+        ({"reason": "the station's earlier upload a was awaiting a review"}, 100, []),
+    ],
+)
+def test_false_holds_are_limited(fields, hold_count, expected):
+    held = [replace(HELD, contribution_id=str(index), **fields) for index in range(hold_count)]
+    listing = events.HeldListing(part_type="door", started_at=0.0, contributions=held)
+    violations = check_history([listing]).violations
+    assert [item.description for item in violations if item.promise == "screening"] == expected

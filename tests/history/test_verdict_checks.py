@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from refbank.testing.history import check_history, events
 from refbank.testing.history.events import pack_array, unpack_array
@@ -130,8 +131,45 @@ def test_part_that_is_unlike_the_calibration_needs_only_its_score(line):
     line.assert_caught("P5", "lost a part")
 
 
+@pytest.mark.parametrize(
+    ("offset", "outcome", "expected"),
+    [
+        (0, "pass", []),
+        (0, "not_inspected", ["P5"]),
+        (100, "pass", ["whole part"]),
+        (100, "not_inspected", []),
+    ],
+)
+def test_the_comparison_with_the_calibration_parts_is_recomputed(line, offset, outcome, expected):
+    line.replace_event(line.events[0], patch_counts=(2,) * len(PARTS))
+    line.judge_part(3, outcome=outcome, is_unlike_calibration=outcome != "pass")
+    score = replace(line.events[-1].score, patches=pack_array(PARTS.mean(axis=0) + offset))
+    line.replace_event(line.events[-1], score=score)
+    violations = check_history(line.events).violations
+    assert [v.promise for v in violations if "calibration parts" in v.description] == expected
+
+
+def retract_during_disk_fault(line):
+    line.retract_contribution(0)
+    line.publish_version()
+    line.record_event(events.LineDiskFault, started_at=0.0, **PART_TYPE)
+
+
+def test_refusal_for_a_newer_version_needs_a_removal_and_a_failing_disk(line):
+    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e-9)
+    refusal = line.events[-1]
+    line.assert_caught("P5", "no later version removes")
+    retract_during_disk_fault(line)
+    assert check_history(line.events).violations == []
+    line.events.pop()
+    line.assert_caught("P5", "its disk worked")
+    line.replace_event(refusal, started_at=refusal.started_at - 2)  # The machine's disk stalled.
+    assert check_history(line.events).violations == []
+
+
 def test_refusal_for_a_newer_version_needs_a_failing_score_there(line):
     line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e-9)
+    retract_during_disk_fault(line)
     assert check_history(line.events).violations == []
     line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e9)
     line.assert_caught("P5", "version=3 covers")

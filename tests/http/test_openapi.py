@@ -53,6 +53,7 @@ class ApiCaller:
             if response.status not in (429, 503):
                 return response
             print(operation_id, response.body)
+            return None
 
         response = wait_until(find_final_response)
         assert response.status == expected_status, (operation_id, response.body)

@@ -21,6 +21,7 @@ from refbank.station.replica import stored_codes
 from refbank.station.replica.status import ScoringMode
 from refbank.testing.faults.part_types import COLOCATED
 from refbank.testing.history import HistoryWriter, events
+from refbank.testing.history.refusal_checks import repeat_patches
 from refbank.vectors import Vectors
 
 DEFECT = np.full((1, COLOCATED.dimension), 10.0, np.float32)  # in some parts, and some versions
@@ -28,6 +29,8 @@ FALSE_REJECT_RATE, THRESHOLD_RANK = 0.26, 2  # with up to three of the ten parts
 DEFECTIVE_PART_INDEX = 9
 MAX_THRESHOLD_INCREASE = 1.0
 _PATCH_COUNTS = (4, 4, 40)
+# Repeated patches keep the score, and let the largest inspected parts pass.
+HELD_OUT_PATCH_COUNTS = (max(_PATCH_COUNTS),) * 3 + (min(_PATCH_COUNTS),) * 7
 _INSPECTING_THREAD_COUNT = 2
 _MEAN_INTERVAL_SECONDS = 0.15
 
@@ -133,9 +136,7 @@ def run_line(config: LineConfig) -> None:
         threading.Thread(target=_inspect_forever, args=arguments, daemon=True).start()
     while station.get_state().calibration is None:
         try:
-            parts = list(select_held_out_parts(normal_patches))
-            # Repeated patches keep the score, and let the largest inspected parts pass.
-            parts[:3] = (np.resize(p, (max(_PATCH_COUNTS), COLOCATED.dimension)) for p in parts[:3])
+            parts = repeat_patches(select_held_out_parts(normal_patches), HELD_OUT_PATCH_COUNTS)
             station.calibrate_threshold(parts, FALSE_REJECT_RATE, allow_young_bank=True)
         except (RefbankError, OSError) as error:
             logger.warning("the calibration failed: %r", error)

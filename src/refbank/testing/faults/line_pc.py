@@ -177,6 +177,7 @@ class LinePc:
                 rank=line_load.THRESHOLD_RANK,
                 max_increase=line_load.MAX_THRESHOLD_INCREASE,
                 defective_indices=(line_load.DEFECTIVE_PART_INDEX,),
+                patch_counts=line_load.HELD_OUT_PATCH_COUNTS,
             )
         )
 
@@ -216,6 +217,19 @@ class LinePc:
                     testbed.cluster.pause_node(index)
                     stack.callback(testbed.cluster.resume_node, index)
             yield
+
+    @contextlib.contextmanager
+    def inject_disk_fault(
+        self, fault: Callable[[list[Disk]], contextlib.AbstractContextManager[object]]
+    ) -> Iterator[None]:
+        started_at = time.monotonic()
+        try:
+            with fault([self.testbed.disks[self.disk_directory]]):
+                yield
+        finally:
+            self.testbed.history.record_event(
+                events.LineDiskFault(part_type=COLOCATED.name, started_at=started_at)
+            )
 
     def expect_offline_restart(self, stations: Sequence[LineStation]) -> None:
         """Restart the stations without a network. Each judges parts on the version on its disk."""

@@ -301,7 +301,7 @@ def restore_line_disk_without_quorum(testbed: FaultTestbed) -> None:
 
 def fill_line_disk(testbed: FaultTestbed) -> None:
     """The stations keep judging on their last version, also after a restart without free space."""
-    with run_line_pc(testbed) as line, keep_disks_full([testbed.disks[line.disk_directory]]):
+    with run_line_pc(testbed) as line, line.inject_disk_fault(keep_disks_full):
         for _ in range(3):
             line.publish_version()
             testbed.sleep_randomly(4.0)
@@ -312,7 +312,7 @@ def fill_line_disk(testbed: FaultTestbed) -> None:
 
 def block_line_disk(testbed: FaultTestbed) -> None:
     """Writes hang. A verdict on a loaded version needs none."""
-    with run_line_pc(testbed) as line, keep_disks_blocked([testbed.disks[line.disk_directory]]):
+    with run_line_pc(testbed) as line, line.inject_disk_fault(keep_disks_blocked):
         for _ in range(3):
             line.publish_version()
             for station in line.replica_stations:

@@ -9,8 +9,9 @@ import numpy as np
 from refbank.protocol.reviews import HeldContribution
 from refbank.testing.faults import audit
 from refbank.testing.faults.part_types import INSPECTED
-from refbank.testing.faults.review_load import FAULTY_SUFFIX, sample_faulty_vectors
+from refbank.testing.faults.review_load import sample_faulty_vectors
 from refbank.testing.faults.testbed import FaultTestbed
+from refbank.testing.history.events import FAULTY_SUFFIX
 
 _TIMEOUT_SECONDS = audit.LIVENESS_TIMEOUT_SECONDS
 

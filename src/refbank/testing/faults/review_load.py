@@ -14,10 +14,9 @@ from refbank.protocol.ledger import Receipt, compute_contribution_id
 from refbank.testing.faults.part_types import PART_TYPES, SUMMARY_PART_TYPES, WorkloadPartType
 from refbank.testing.faults.summary_load import CALL_TIMEOUT_SECONDS, Upload
 from refbank.testing.history import RecordingClient
-from refbank.testing.history.events import compute_rows_digest
+from refbank.testing.history.events import FAULTY_SUFFIX, compute_rows_digest
 from refbank.vectors import Vectors
 
-FAULTY_SUFFIX = "-faulty"  # of the IDs of the stations whose uploads may be rejected
 _ROW_COUNT = 100
 
 

@@ -116,7 +116,7 @@ def block_row_reads(testbed: FaultTestbed) -> None:
 def fill_disk_during_compaction(testbed: FaultTestbed) -> None:
     """The stations keep judging, and replace their bases once there is space."""
     with run_line_pc(testbed, has_rows_on_disk=True) as line:
-        with keep_disks_full([testbed.disks[line.disk_directory]]):
+        with line.inject_disk_fault(keep_disks_full):
             publish_until_compacted(testbed)
             line.expect_offline_restart(line.replica_stations)
         line.expect_catching_up()

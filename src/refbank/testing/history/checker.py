@@ -10,6 +10,7 @@ from refbank.testing.history import (
     geometry_checks,
     ledger_checks,
     outage_checks,
+    refusal_checks,
     restore_checks,
     review_checks,
     verdict_checks,
@@ -134,6 +135,8 @@ def check_history(
             *version_checks.check_monotonicity(history),
             *restore_checks.check_restores(history),
             *verdict_checks.check_verdicts(history),
+            *refusal_checks.check_refusals(history),
+            *review_checks.check_false_holds(history),
             *_check_outages(part_type_events, report),
         ]
         for period in restore_checks.split_periods(part_type_events):

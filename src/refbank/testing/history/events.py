@@ -25,6 +25,7 @@ from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.reviews import HeldContribution
 
 HISTORY_FORMAT_VERSION = 1
+FAULTY_SUFFIX = "-faulty"  # of the IDs of the stations whose uploads may be rejected
 _FILE_SUFFIX = ".history.jsonl"
 
 
@@ -171,6 +172,14 @@ class HeldOutParts(_Event, frozen=True, kw_only=True):
     max_increase: float
     # With any, the stations set outliers aside, and must include these parts.
     defective_indices: tuple[int, ...] = ()
+    patch_counts: tuple[int, ...] = ()  # If set, each part repeats its patches up to its count.
+
+
+class LineDiskFault(_Event, frozen=True, kw_only=True):
+    """Since `started_at`, the test has made writes to the stations' disk fail or hang."""
+
+    part_type: str
+    started_at: float
 
 
 class ReplicaLoss(_Event, frozen=True, kw_only=True):
@@ -288,6 +297,7 @@ PartTypeEvent = (
     | Score
     | Verdict
     | HeldOutParts
+    | LineDiskFault
     | ReplicaLoss
     | Refusal
     | ManifestRead

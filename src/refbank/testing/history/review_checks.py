@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.reviews import HeldContribution
 from refbank.testing.history.events import (
+    FAULTY_SUFFIX,
     Acknowledgement,
     HeldListing,
     ReviewCall,
@@ -15,6 +16,11 @@ from refbank.testing.history.events import (
     Snapshot,
 )
 from refbank.testing.history.model import PartTypeHistory, Violation
+
+# The load's banks are small, and it repeats retracted rows, so screening holds a few uploads.
+_MAX_FALSE_HOLD_SHARE, _FALSE_HOLD_MARGIN = 0.2, 20
+# These holds follow from another one, not from the upload's rows.
+_INHERITED_HOLD_REASONS = ("the station's earlier upload", "it was held before")
 
 
 def _find_first_times(observations: Iterable[tuple[str, float]]) -> dict[str, float]:
@@ -129,6 +135,26 @@ def check_reviews(history: PartTypeHistory) -> Iterator[Violation]:
         *_check_sequences(history, reviews),
     ]
     return (Violation("P1", description) for description in dict.fromkeys(descriptions))
+
+
+def check_false_holds(history: PartTypeHistory) -> Iterator[Violation]:
+    """The load approves the held uploads of healthy stations, which must be few."""
+    held_ids = {
+        item.contribution_id
+        for listing in history.list_events(HeldListing)
+        for item in listing.contributions
+        if not item.station_id.endswith(FAULTY_SUFFIX)
+        and not item.reason.startswith(_INHERITED_HOLD_REASONS)
+    }
+    healthy_ids = held_ids | {
+        event.receipt.contribution_id
+        for event in history.list_events(Acknowledgement)
+        if not event.station_id.endswith(FAULTY_SUFFIX)
+    }
+    if len(held_ids) > _FALSE_HOLD_MARGIN + _MAX_FALSE_HOLD_SHARE * len(healthy_ids):
+        yield Violation(
+            "screening", f"{len(held_ids)} of {len(healthy_ids)} healthy uploads were held"
+        )
 
 
 def count_reviews(history: PartTypeHistory) -> dict[str, int]:

@@ -35,7 +35,7 @@ _CONFIRMATION_TRANSIT_SECONDS = 5.0
 _MIN_OUTLIER_EXCESS = 5.5
 
 
-def _describe_verdict(verdict: Verdict) -> str:
+def describe_verdict(verdict: Verdict) -> str:
     return f"station_id={verdict.station_id} at {verdict.recorded_at:.3f}"
 
 
@@ -71,7 +71,7 @@ def _check_judgment(
     assert verdict.score is not None
     if verdict.outcome == "not_inspected":
         return
-    prefix = f"{_describe_verdict(verdict)} on version={verdict.score.version}"
+    prefix = f"{describe_verdict(verdict)} on version={verdict.score.version}"
     threshold = math.nan if verdict.threshold is None else verdict.threshold
     allowed = [*exact, *(cap for cap in caps if cap < max(exact))]
     if not np.isclose(threshold, allowed, rtol=RELATIVE_TOLERANCE, atol=0.0).any():
@@ -123,7 +123,7 @@ def _check_confirmations(
             if head > verdict.score.version:
                 yield Violation(
                     "staleness",
-                    f"{_describe_verdict(verdict)} says that version={verdict.score.version} was "
+                    f"{describe_verdict(verdict)} says that version={verdict.score.version} was "
                     f"the head at {confirmed_at:.3f}, long after version={head} was read",
                 )
 
@@ -144,7 +144,7 @@ def _check_failing_versions(
             if score * (1 + RELATIVE_TOLERANCE) > (verdict.threshold or 0.0):
                 continue
         yield Violation(
-            "P5", f"{_describe_verdict(verdict)} lost a part that version={version} covers"
+            "P5", f"{describe_verdict(verdict)} lost a part that version={version} covers"
         )
 
 
@@ -164,7 +164,7 @@ def _check_availability(
             and verdict.started_at <= loss.recorded_at
             for loss in losses
         ):
-            yield Violation("P5", f"{_describe_verdict(verdict)} lost a part: {verdict.reason}")
+            yield Violation("P5", f"{describe_verdict(verdict)} lost a part: {verdict.reason}")
 
 
 def check_verdicts(history: PartTypeHistory) -> Iterator[Violation]:

@@ -9,6 +9,9 @@
 | A restore released every retraction and withdrawal | Those from before the backup still apply; after snapshots, contributions too | Each of the three, lost |
 | An unmatched retraction bound nothing | No version may have its contribution's rows | One that applies a version late |
 | Thresholds were recomputed only with `exclude_outliers=False` | The line uses the default, with one defective calibration part | A threshold with that part, and one without two normal parts |
+| The load approved any number of held healthy uploads | At most a fifth of a part type's, plus 20 | 26 of 26 held |
+| Any part with the planted defect could be refused as unlike the calibration | Each such refusal and each pass is recomputed from the recorded parts, with the station's own pure functions | A refused normal part, and a passed unlike one |
+| A refusal for a failure on a newer version needed only that score | It also needs a later removal, and a full, blocked or slow disk | One without a removal, and one with a working disk |
 
 The tests are in `tests/history/` and `tests/faults/test_runner.py`.
 
@@ -24,6 +27,10 @@ The tests are in `tests/history/` and `tests/faults/test_runner.py`.
 - **New faults:** snapshots of all nodes under load, with pending uploads and retractions; and a disk
   from before a voter's replacement. A drawn campaign replaces a voter after every nine faults.
 
-**Not done.** The load still approves every held healthy upload without a limit. The checker does not
-recompute a refusal as "unlike the calibration". A retraction after the backup is no obligation, even
-if a station had seen it. The one failure of `test_every_operation_answers_as_described` is unexplained.
+**`test_every_operation_answers_as_described`** sent about 90 plain requests, and retried none. It passed
+24 runs on busy cores, but failed 2 of 6 in which nodes were paused for up to 7 s: a node that had missed
+heartbeats answered 503, as the API permits. It now retries 429 and 503. The output of its first failure
+is lost, so that this was the cause remains an inference.
+
+**Not done.** A retraction after the backup is no obligation for the checker, even if a station had seen
+it, since the history does not record what a station has stored. tests/station/test_restores.py covers it.

@@ -15,3 +15,7 @@ succeed, and counts this error as a failure; the tests below replace it.
 
 **Test.** `test_long_call_that_newer_versions_keep_overtaking_fails_promptly`,
 `test_timeout_of_a_repeated_call_names_the_newer_versions`.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: stricter than the script on
+what remains: exactly three requests, each at the new floor, and an error with the cause and the remedy.
+The nodes are simulated, but the faulty loop is the client's.

@@ -21,3 +21,7 @@ bridged the gap and was removed as well, all unseen.
 
 **Tests.** In `tests/station/test_known_defects.py`,
 `test_an_override_ends_if_the_defect_failed_on_a_version_that_was_skipped` and the two after it.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: the tests were weaker than the
+script, whose second upload screening now holds. None had an open, idle line;
+`test_an_override_ends_on_an_idle_line` now does. With `skip_review`, the script and its control pass.

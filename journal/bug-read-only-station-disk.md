@@ -14,3 +14,7 @@ releases.
 **Cost.** After a crash during a commit, the temporary directory needs room for `station.sqlite`.
 
 **Test.** tests/station/test_read_only_disks.py.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: the script now passes
+vacuously, since a repeated approval writes nothing. The test always has an interrupted transaction, but
+simulates the mount. With distinct parts, the script exported 5 of 5 times from a real read-only mount.

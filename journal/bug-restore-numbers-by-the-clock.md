@@ -20,3 +20,7 @@ version.
 **Test.** `test_restore_numbers_above_a_backup_from_a_later_clock`,
 `test_a_clock_behind_the_head_reuses_no_version_number`.
 `test_restore_gives_no_lost_vector_id_to_another_row` is expected to fail.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: the clock test is stricter than
+the script. It has the same condition, a head above the lost version, but the command's clock is behind
+too, and it also checks a part type that the backup lacks.

@@ -17,3 +17,7 @@ Emptying the other disks deletes other groups' blobs and possible orphans.
 **Cost.** One more command for each machine.
 
 **Test.** `test_recovery_from_snapshots_holds_if_the_recovered_node_starts_last`.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: as strict as the script,
+which waits for the two old nodes to serve. Each of its three violations needs their admission, and the
+test requires that they try to catch up instead, and that the next version has a new number.

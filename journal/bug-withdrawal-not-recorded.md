@@ -15,3 +15,6 @@ error; the test below replaces it.
 
 **Tests.** `test_withdrawal_that_the_disk_refuses_raises_another_error_than_an_outage` in
 tests/station/test_removals.py.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: as strict as the script.
+The test requires that the error is no `UnavailableError`, repeats the call, and counts the bank's rows.

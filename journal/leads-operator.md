@@ -4,15 +4,16 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 
 | Lead | Outcome |
 | --- | --- |
-| After `restore --undelete`, the warning names the newest backup's time | Fixed (read): it names the time of the undeleted head |
+| After `restore --undelete`, the warning names the newest backup's time | Fixed: `test_the_warning_after_an_undeletion_names_the_time_of_that_copy` |
 | An `add-node` whose response is lost leaves a member that `remove-node` does not know | [Fixed](bug-membership-commands-cannot-resume.md) |
 | With a company's `ca.crt` in the directory, `add-node` signs with the wrong key | Fixed there: refused before any change |
-| `renew-certificates` fails halfway if bundles were moved | Fixed (read): it and `rotate-secret` first name the missing bundle |
+| `renew-certificates` fails halfway if bundles were moved | Fixed, also in `rotate-secret`: `test_a_missing_bundle_is_named_before_any_change` |
 | Commands for every part type may miss one | [Fixed](bug-stale-node-answers-for-the-cluster.md) |
 | Without `ca_certificate`, a restore skips the refusal of original bundles | [Fixed](bug-restore-drops-revocations.md): the signing keys are compared |
 | A removal during a secret rotation revokes nothing | [Fixed](bug-lost-scoring-node-not-revoked.md) |
-| `station import-calibration` as root | [Fixed](bug-recovery-as-root.md) |
-| Three orphaned withdrawals of 100,000 rows exceed etcd's request size | [Fixed](bug-orphan-restore-exceeds-transaction.md): batches are bounded by rows |
+| `station import-calibration` as root | [Fixed](bug-recovery-as-root.md): `test_another_user_than_the_stations_imports_no_calibration` |
+| Three orphaned withdrawals of 100,000 rows exceed etcd's request size | [Fixed](bug-orphan-restore-exceeds-transaction.md): `test_a_transaction_holds_at_most_100_000_withdrawn_rows` |
+| Merged orphaned withdrawals take the first one's ID, so its rows past the limit are never withdrawn | Ruled out by that test: the ID is a digest of the rows |
 | A recovery may lose an unmatched retraction, which waits for the catalog's periodic save | Read: each change triggers the save on every node, so only a loss of the store and all nodes within that write loses it. Such a retraction repeats one that a disaster lost, and is repeated again after the next |
 | With etcd below 3.4.16, a recovery reads the database without the log | Read: revocations and tails come from the catalog files and entry copies, stations resend held uploads, and an unlisted token can be revoked. A rejection of the last moment may be missed, and that upload is then screened again |
 | A name that is created, deleted and reused after the last backup gets its first ID back | Open. The backup equals that of a cluster which only created it, whose stations must resend. The manual says to create it with its last ID, which refuses the deleted one's stations |
@@ -23,3 +24,13 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A reader gets the rows of a retracted contribution | Read: as `openapi.json` says. A reader can export the versions that had those rows |
 | Shards of failed backups stay until a run succeeds | Read: true, but the command fails loudly, and the previous backup stays usable |
 | A new node under libfaketime was not up after 240 s | Seen again. The node had exited, since running `etcd --version` failed with EINVAL under that library. No hang |
+
+## Interruptions
+
+| Command | A test interrupts it |
+| --- | --- |
+| `cluster init`, `add-node`, `remove-node`, `replace-node` | After each file, request, start and stop |
+| `backup`, `cluster recover`, `renew-certificates`, both steps of `rotate-secret` | After each file; this found [one bug](bug-interrupted-rotation-keeps-old-secret.md) |
+| `restore` | After the first change at each endpoint and path |
+| `review reject --retract-recent`, `credential create` | Between their steps |
+| `cluster up`, `down`, `mark-stale`, `orphans restore` and `discard` | Nowhere. Read: each step is idempotent. With explicit IDs, a repeated `orphans` command names those that are done, and fails |

@@ -69,6 +69,19 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
                 cluster.create_client(issued.token).list_credentials()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no copy of it survives")
+def test_restore_with_the_old_keys_keeps_a_later_revocation(cli, old_cluster):
+    client = old_cluster.create_client()
+    issued = client.create_credential("admin", "alice")
+    cli.read_text("backup", "backup")
+    client.revoke_credential(issued.credential.credential_id)
+    old_cluster.close()
+    with LocalCluster("new") as cluster:
+        cli.read_text("restore", "backup", "--keep-credentials", "-c", cluster.client_config_path)
+        with pytest.raises(AuthenticationError):
+            cluster.create_client(issued.token).list_credentials()
+
+
 def test_restore_numbers_above_a_backup_from_a_later_clock(cli, old_cluster, publish_part_type):
     """The backup's version numbers are an hour ahead of the clocks of the restore."""
     first_version = time.time_ns() // 10**6 + 3_600_000

@@ -32,3 +32,7 @@ socket for each transaction. The file and its locks are unchanged.
 own process to hold the lock, which it never does now. The test instead pauses the node's process group
 eight times, each at an instant at which the lock is held. The other tests of
 `tests/metadata/test_sqlite_process.py` kill, stop and stall the store's process.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the test: it was slightly weaker than
+the script, since the lock could be another node's. It now also requires that all three store processes
+keep running during each pause.

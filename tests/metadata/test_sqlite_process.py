@@ -63,6 +63,9 @@ def test_node_that_is_paused_within_a_write_blocks_no_other(tmp_path):
             while not is_locked(wal_path):
                 pass
             cluster.pause_node(0)
+            # The lock may have been another node's, so also check that no holder is paused.
+            statuses = [p.status() for p in list_store_processes(tmp_path / "metadata.sqlite")]
+            assert len(statuses) >= 3 and psutil.STATUS_STOPPED not in statuses
             options = {"station_id": "s", "sequence": sequence, "skip_review": True}
             receipt = client.submit_contribution("a", np.full((1, 4), sequence), **options)
             if sequence == 8:

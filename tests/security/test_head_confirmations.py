@@ -25,7 +25,21 @@ async def request_head(cluster, path, query, min_version):
                 return body, {CLUSTER_HEADER: response.headers[CLUSTER_HEADER]}
 
 
-@pytest.mark.parametrize("confirmation", ["omitted", "replayed", "forwarded", "earlier release"])
+@pytest.mark.parametrize(
+    "confirmation",
+    [
+        "omitted",
+        "replayed",
+        "forwarded",
+        "earlier release",
+        pytest.param(
+            "earlier release and token",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a node of 0.4.0 answers alike"
+            ),
+        ),
+    ],
+)
 async def test_withheld_version_leaves_the_old_head_unconfirmed(
     shared_cluster, admin_client, empty_part_type, create_rows, tmp_path, confirmation
 ):
@@ -37,7 +51,7 @@ async def test_withheld_version_leaves_the_old_head_unconfirmed(
 
     async def send_old_head(request):
         body = old_body | {"age_seconds": 0.0, "sources": []}
-        if confirmation in ("omitted", "earlier release"):
+        if confirmation.startswith(("omitted", "earlier release")):
             body.pop("confirmation", None)
         elif confirmation == "forwarded":
             new_body, _ = await request_head(shared_cluster, path, request.query, new_version)
@@ -50,13 +64,13 @@ async def test_withheld_version_leaves_the_old_head_unconfirmed(
     application.router.add_get(path, send_old_head)
     async with test_utils.TestServer(application) as server:
         url, token = str(server.make_url("")), shared_cluster.admin_token
-        if confirmation == "earlier release":  # Its signed heads require no confirmation.
+        if confirmation.startswith("earlier release"):  # Its signed heads require no confirmation.
             key = shared_cluster.directory.keys.read_signing_key()
             statement = read_statement(msgspec.convert(old_body["signed"], SignedHead))
             statement = msgspec.structs.replace(statement, needs_confirmation=False)
             old_body["signed"] = msgspec.to_builtins(sign_head(key, statement))
             credential = create_credential("station", "s1", may_replicate=True)
-            token = sign_token(key, credential, scoring_urls=[url])
+            token = sign_token(key, credential, scoring_urls=[url] * ("token" not in confirmation))
         async with AsyncClient([url], token) as client:
             source = client.create_version_source(empty_part_type, BlobStore(tmp_path))
             notice = await source.wait_for_head(None, 0)

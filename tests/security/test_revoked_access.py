@@ -7,7 +7,12 @@ import pytest
 
 from refbank import Client, Station
 from refbank.errors import AuthenticationError, NotFoundError
-from refbank.protocol.credentials import create_credential, sign_token, validate_unlisted_id
+from refbank.protocol.credentials import (
+    create_credential,
+    read_claims,
+    sign_token,
+    validate_unlisted_id,
+)
 from refbank.protocol.identity import CLUSTER_HEADER, encode_identity, sign_lineage
 from refbank.protocol.messages import Credential
 from refbank.protocol.node_health import NodeHealth
@@ -85,6 +90,11 @@ def test_a_cut_off_node_refuses_a_revoked_token(tmp_path):
             pytest.raises(AuthenticationError),
         ):
             client.list_part_types(timeout_seconds=180)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its token is signed offline")
+def test_the_first_administrator_is_listed_from_the_start(shared_cluster, admin_client):
+    assert read_claims(shared_cluster.admin_token) in admin_client.list_credentials()
 
 
 def test_a_mistyped_id_without_a_checksum_is_refused_if_the_correct_one_is_listed():

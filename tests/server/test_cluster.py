@@ -1,13 +1,15 @@
 """The main flow on real node processes, for both metadata stores."""
 
 import asyncio
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from refbank import errors
+from refbank import Client, errors
 from refbank.protocol.messages import PartTypeSettings
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -117,6 +119,31 @@ class TestSharedCluster:
         result = check_scores(client, name)
         top = client.score_patches(name, create_vectors(999, 50), top_count=3)
         assert sorted(top.distances[top.vector_ids >= 0]) == sorted(result.distances)[-3:]
+
+    def test_spread_shards_give_the_newest_version_after_a_pause(
+        self, cluster, client, name, monkeypatch
+    ):
+        client.configure_part_type(name, PartTypeSettings(max_shards_per_node=1))
+        publish_vectors(client, name, 1)
+        publish_vectors(client, name, 2)
+        with cluster.create_client() as idle_client:
+            version = idle_client.score_patches(name, create_vectors(0)).version
+            publish_vectors(client, name, 3)
+
+            def has_current_routes():
+                for url in cluster.endpoints:
+                    with Client(
+                        [url], cluster.admin_token, ca_certificate=cluster.ca_certificate
+                    ) as other:
+                        if other.score_patches(name, create_vectors(0)).version == version:
+                            return False
+                return True
+
+            wait_until(has_current_routes)
+            clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 20)
+            monkeypatch.setattr("refbank.scoring.remote.scorer.time", clock)
+            monkeypatch.setattr("refbank.scoring.remote.scorer._REFRESH_WAIT_SECONDS", 60)
+            assert idle_client.score_patches(name, create_vectors(0)).version == version + 1
 
     def test_nearest_row_traces_to_its_contribution(self, client, name):
         publish_vectors(client, name, 1)

@@ -33,6 +33,8 @@ from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
+_MAX_SPREAD_ROUTE_AGE_SECONDS = ROUTE_LIFETIME_SECONDS + 2  # A running line never waits.
+_REFRESH_WAIT_SECONDS = 1.5  # It includes a failover from a silent node.
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _ID_CHECK_TIMEOUT_SECONDS = 1.0
 _GATEWAY_RETRY_SECONDS = 2.0  # After a gateway's failure, replicas that seem down get this long.
@@ -56,7 +58,7 @@ class RemoteScorer:
         self._route_url: str | None = None  # asked first; None for a connected endpoint
         self._refresh_task: asyncio.Task[None] | None = None
         self._preparation: asyncio.Task[None] | None = None
-        self._refreshed_at = -float("inf")
+        self._refreshed_at = self._received_at = self._refresh_deadline = -float("inf")
         self._first_route_lock = asyncio.Lock()
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._has_other_nodes = False
@@ -86,6 +88,7 @@ class RemoteScorer:
         is_due = time.monotonic() - self._refreshed_at > _MIN_REFRESH_INTERVAL_SECONDS
         if is_due and (self._refresh_task is None or self._refresh_task.done()):
             self._refresh_task = asyncio.create_task(self._refresh_route_quietly())
+            self._refresh_deadline = time.monotonic() + _REFRESH_WAIT_SECONDS
 
     def start_preparation(self) -> None:
         async def prepare_scoring() -> None:
@@ -116,7 +119,7 @@ class RemoteScorer:
         sent_at = read_uptime_seconds()
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
         is_first, self._route = self._route is None, msgspec.json.decode(body, type=Route)
-        self._route_cluster_id = connection.cluster.cluster_id
+        self._route_cluster_id, self._received_at = connection.cluster.cluster_id, time.monotonic()
         if self._route.has_quorum and self._route.age_seconds is not None:
             self.confirmation = (self._route.version, sent_at - self._route.age_seconds)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
@@ -141,6 +144,15 @@ class RemoteScorer:
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
                 await self._refresh_route()
 
+    async def _wait_for_current_route(self) -> None:
+        """Spread shards are scored on the route's version, which may predate a long pause."""
+        route, task = self.get_route(), self._refresh_task
+        if task is None or task.done():
+            return
+        is_old = time.monotonic() - self._received_at > _MAX_SPREAD_ROUTE_AGE_SECONDS
+        if is_old and any(len(r.shards) < route.part_type.shard_count for r in route.replicas):
+            await asyncio.wait([task], timeout=self._refresh_deadline - time.monotonic())
+
     async def _score_once(
         self,
         patches: Vectors,
@@ -152,6 +164,7 @@ class RemoteScorer:
             await self._fetch_first_route()
         elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
             self.request_refresh()
+        await self._wait_for_current_route()
         # A request names its route's part type, since another of that name has other shards.
         route_id = self.get_route().part_type.part_type_id
         if query.part_type_id not in (None, route_id):

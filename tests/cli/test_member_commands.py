@@ -9,8 +9,9 @@ import pytest
 
 from refbank import Client
 from refbank.deployment.certificates import create_authority
-from refbank.deployment.cluster_directory import ClusterDirectory
+from refbank.deployment.cluster_directory import ClusterDirectory, write_config_file
 from refbank.deployment.processes import NodeProcess
+from refbank.protocol.config_files import read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.server.config import read_node_config
 from refbank.system.files import AtomicFile
@@ -183,6 +184,28 @@ def test_the_configuration_of_another_cluster_is_not_used(cli, cluster, monkeypa
     monkeypatch.setenv("REFBANK_CONFIG", str(other.client_config_path))
     cli.read_text("cluster", "remove-node", "node-1")
     assert list_node_ids(cluster) == ["node-0"]
+
+
+def test_a_personal_configuration_may_list_only_the_removed_node(cli, cluster, monkeypatch):
+    config = read_config_file(cluster.client_config_path, dict)
+    path = cluster.client_config_path.with_name("alice.toml")
+    url = ClusterDirectory(path.parent).read_description().members[1].url
+    write_config_file(path, config | {"endpoints": [url]})
+    monkeypatch.setenv("REFBANK_CONFIG", str(path))
+    for _ in range(2):
+        cli.read_text("cluster", "remove-node", "node-1")
+    assert list_node_ids(cluster) == ["node-0"]
+
+
+def test_the_directory_of_a_lost_cluster_does_not_change_its_successor(cli, cluster, monkeypatch):
+    (lost := LocalCluster("lost", 2)).close()
+    description = cluster.client_config_path.with_name("cluster.toml")
+    lost.client_config_path.with_name("cluster.toml").write_bytes(description.read_bytes())
+    monkeypatch.setenv("REFBANK_CONFIG", str(cluster.client_config_path))
+    ClusterDirectory(lost.client_config_path.parent).update_client_endpoints()
+    result = cli.run_command("cluster", "remove-node", "node-1", "--directory", "lost")
+    assert result.exit_code and "another cluster" in result.error_output
+    assert len(cli.read_json("status")["nodes"]) == 2
 
 
 def test_up_leaves_the_other_nodes_running_if_one_exits(cli, cluster):

@@ -13,7 +13,6 @@ from pathlib import Path
 import msgspec
 import typer
 
-from refbank.cli.options import open_client
 from refbank.cli.output import create_progress
 from refbank.client.restore import open_restore_client
 from refbank.client.sync_client import Client
@@ -59,7 +58,7 @@ def select_admin_config(cluster: ClusterDirectory, config: Path | None) -> Path:
 
 
 class MemberEditor:
-    def __init__(self, cluster: ClusterDirectory, client: Client, config: Path) -> None:
+    def __init__(self, cluster: ClusterDirectory, client: Client, config: ClientConfig) -> None:
         self.cluster, self._client, self._config = cluster, client, config
         self.changes = read_member_changes(cluster.path)
         # This call also requires a quorum and an administrator's token.
@@ -135,7 +134,7 @@ class MemberEditor:
         """During a rotation, nodes that have not restarted cannot derive the new credential."""
         public_key = self.cluster.keys.read_signing_key().public_key
         credential = derive_scorer_credential(public_key, node_id)
-        async with open_restore_client(read_config_file(self._config, ClientConfig)) as restore:
+        async with open_restore_client(self._config) as restore:
             await restore.restore_credential(msgspec.structs.replace(credential, revoked=True))
 
     def _unregister_member(self, node_id: str, member: Member | None, *, is_replaced: bool) -> None:
@@ -202,6 +201,7 @@ class MemberEditor:
 @contextlib.contextmanager
 def open_member_editor(directory: Path, config: Path | None) -> Iterator[MemberEditor]:
     cluster = ClusterDirectory(directory)
-    config = select_admin_config(cluster, config)
-    with open_client(config) as client:
-        yield MemberEditor(cluster, client, config)
+    config_path = select_admin_config(cluster, config)
+    client_config = cluster.add_member_endpoints(read_config_file(config_path, ClientConfig))
+    with Client(**msgspec.structs.asdict(client_config)) as client:
+        yield MemberEditor(cluster, client, client_config)

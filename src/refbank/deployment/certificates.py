@@ -94,6 +94,13 @@ def create_authority() -> KeyPair:
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
+def read_certificates(path: Path) -> set[x509.Certificate]:
+    try:
+        return set(x509.load_pem_x509_certificates(path.read_bytes()))
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"cannot load ca_certificate={path}: {error}") from error
+
+
 def is_matching_pair(pair: KeyPair) -> bool:
     """Return whether `pair.private_key` is the key of `pair.certificate`."""
     try:

@@ -26,6 +26,7 @@ from refbank.deployment.certificates import (
     create_authority,
     is_matching_pair,
     issue_node_certificate,
+    read_certificates,
     renew_node_certificate,
 )
 from refbank.deployment.cluster_keys import ClusterKeys
@@ -138,14 +139,24 @@ class ClusterDirectory:
         replace_file(draft_path, self._description_path)
 
     def owns_client_config(self, path: Path) -> bool:
-        """Return whether the client configuration names a member, or has this cluster's key."""
+        """Return whether the configuration is this cluster's. A restored one may reuse URLs."""
         config = read_config_file(path, ClientConfig)
         urls = {member.url for member in self.read_description().members}
-        if any(url.rstrip("/") in urls for url in config.endpoints):
-            return True
+        if config.ca_certificate and any(url.rstrip("/") in urls for url in config.endpoints):
+            own_paths = [self.ca_certificate_path]
+            if self.client_config_path.exists():
+                own_config = read_config_file(self.client_config_path, ClientConfig)
+                own_paths += filter(None, [own_config.ca_certificate])
+            trusted = read_certificates(config.ca_certificate)
+            return any(trusted & read_certificates(own_path) for own_path in own_paths)
         with contextlib.suppress(FileNotFoundError):  # authority/ may be kept offline.
             return read_public_key(config.token) == self.keys.read_signing_key().public_key
         return False
+
+    def add_member_endpoints(self, config: ClientConfig) -> ClientConfig:
+        """A personal configuration may list only nodes that have been, or are being, removed."""
+        urls = [*config.endpoints, *_list_admin_endpoints(self.read_description().members)]
+        return msgspec.structs.replace(config, endpoints=tuple(dict.fromkeys(urls)))
 
     def check_new_member(self, member: Member) -> None:
         """Raise unless the keys for the bundle of `member` are readable and valid."""

@@ -16,8 +16,10 @@ other rows cover it later, the station asks whether the old ones left before the
 import always rewrites its defects.
 
 **Cost.** If the covering rows have changed and the cluster cannot say when, the override is
-suspended until it can, or until the operator repeats it. It ends too early if a third contribution
-bridged the gap and was removed as well, all unseen.
+suspended until it can, or until the operator repeats it. A tester of the clients then showed that a more
+distant row can bridge that gap, so the station now scores the defect on the version in question. If
+it cannot, as with `scoring="local"` or after the retention, the override ends, which is safe.
+Without a skipped version, the cluster is not asked.
 
 **Tests.** In `tests/station/test_known_defects.py`,
 `test_an_override_ends_if_the_defect_failed_on_a_version_that_was_skipped` and the two after it.

@@ -206,6 +206,32 @@ def test_an_override_lasts_while_another_contribution_has_covered_the_defect(sce
         assert reopened.get_state().known_defects[0].is_overridden
 
 
+def test_an_override_lasts_while_a_more_distant_row_has_covered_the_defect(scene, line, station):
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    station.close()
+    line.publish_vectors(scene.defect + np.float32(0.001))
+    line.retract_contribution(receipt)
+    line.publish_vectors(scene.defect)
+    with line.open_station(scoring="auto") as reopened:
+        reopened.wait_until_ready()
+        line.wait_until(lambda: reopened.inspect_part(scene.normal).outcome == "pass")
+        assert reopened.get_state().known_defects[0].is_overridden
+
+
+def test_one_part_can_be_registered_twice_with_different_samples(scene, line, station):
+    defect = scene.create_defect(-0.5, 2)
+    defect[1, 2] = -1
+    station.add_known_defect(defect, defect_id="first")
+    scene.submit_vectors(station, defect[:1])
+    station.add_known_defect(defect, defect_id="second")
+    scene.submit_vectors(station, defect)
+    assert "(2 defects in all)" in station.inspect_part(scene.normal).reason
+    for defect_id in ("first", "second"):
+        station.override_known_defect(defect_id)
+    assert station.inspect_part(scene.normal).outcome == "pass"
+
+
 def test_an_import_ends_the_override_of_a_registered_defect(scene, line, station):
     scene.submit_vectors(station, scene.defect)
     station.override_known_defect("scratch-17")
@@ -229,13 +255,16 @@ def test_a_lost_file_blocks_until_its_defect_is_added_or_removed(scene, line, st
         assert reopened.inspect_part(scene.normal).outcome == "pass"
 
 
-def test_a_defect_is_removed_on_a_full_disk(station, monkeypatch):
+def test_a_defect_is_removed_on_a_full_disk(scene, station, monkeypatch):
     def fail_write(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(defect_files, "write_state_file", fail_write)
     station.remove_known_defect("scratch-17")
     assert station.get_state().known_defects == []
+    station.close()
+    with scene.open_station() as reopened:
+        assert reopened.inspect_part(scene.normal).outcome == "pass"
 
 
 def test_adding_a_defect_again_rewrites_its_lost_file(scene, line, station):

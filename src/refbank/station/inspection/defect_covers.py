@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import logging
 import time
+from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
@@ -82,11 +84,17 @@ class CoverTracer:
         }
 
     def has_gap(
-        self, bank: PartTypeClient, earlier: Cover, current: Cover, deadline: float | None
+        self,
+        bank: PartTypeClient,
+        earlier: Cover,
+        current: Cover,
+        deadline: float | None,
+        find_version_cover: Callable[[PartTypeClient, int], Cover | None],
     ) -> bool | None:
-        """Return whether a row of `earlier` left the bank before all rows of `current` were in it.
+        """Return whether the defect failed on a version between both covers. None means unknown.
 
-        The defect then failed on a version that the station has not seen. None means unknown.
+        It may have if a row of `earlier` left the bank before all rows of `current` were in it.
+        `find_version_cover` then scores it on such a version, and returns None if it fails.
         """
         if not set(earlier.vector_ids) - set(current.vector_ids):
             return False
@@ -106,4 +114,12 @@ class CoverTracer:
         except RefbankError as error:
             self._record_failure(error)
             return None
-        return bool(np.isin(earlier.vector_ids, removed_ids).any())
+        if not np.isin(earlier.vector_ids, removed_ids).any():
+            return False
+        try:
+            timeout_seconds = self._compute_timeout(bank, deadline)
+            cover = find_version_cover(replace(bank, timeout_seconds=timeout_seconds), last_version)
+        except RefbankError as error:  # A version that cannot be scored counts as a failure.
+            self._record_failure(error)
+            return True if deadline is None else None
+        return cover is None or self.has_gap(bank, earlier, cover, deadline, find_version_cover)

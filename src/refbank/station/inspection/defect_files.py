@@ -56,13 +56,18 @@ class DefectFiles:
     def _read_index(self) -> list[str]:
         return read_state_file(self._index_path, list[str]) or []
 
+    def _list_file_ids(self, suffix: str) -> set[str]:
+        return {path.stem.partition("-")[2] for path in self._directory.glob(f"*.{suffix}")}
+
     def list_defect_ids(self) -> list[str]:
-        file_ids = (path.stem.partition("-")[2] for path in self._directory.glob("*.defect"))
-        return sorted({*file_ids, *self._read_index()})
+        indexed_ids = set(self._read_index()) - self._list_file_ids("removed")
+        return sorted(self._list_file_ids("defect") | indexed_ids)
 
     def update_index(self) -> None:
         if (defect_ids := self.list_defect_ids()) != self._read_index():
             write_state_file(self._index_path, defect_ids)
+        for path in list(self._directory.glob("*.removed")):
+            path.unlink()
 
     def read_defect(self, defect_id: str) -> tuple[KnownDefect, Vectors] | None:
         """Return None if the file is missing or corrupt."""
@@ -79,11 +84,13 @@ class DefectFiles:
         self.update_index()
 
     def delete_defect(self, defect_id: str) -> None:
-        remaining_ids = [i for i in self.list_defect_ids() if i != defect_id]
-        self._get_path(defect_id).unlink(missing_ok=True)
-        if self._directory.exists():
-            sync_directory(self._directory)
+        """The renamed file is a tombstone until the index is rewritten. That needs no space."""
+        if not (path := self._get_path(defect_id)).exists():
+            create_directory(self._directory)
+            path.touch()
+        path.replace(path.with_suffix(".removed"))
+        sync_directory(self._directory)
         try:
-            write_state_file(self._index_path, remaining_ids)
+            self.update_index()
         except OSError as error:  # A full disk must not keep the line stopped.
-            logger.error("remove defect_id=%r again after a restart: %s", defect_id, error)
+            logger.warning("the index still lists the removed defect_id=%r: %s", defect_id, error)

@@ -56,6 +56,11 @@ def _create_score(defect: KnownDefect, result: ScoreResult, start: int) -> _Scor
     )
 
 
+def _get_score_key(defect: KnownDefect) -> tuple[str, bytes]:
+    """Two registrations of the same patches can have different samples."""
+    return defect.digest, defect.sample_data
+
+
 def _remove_override(defect: KnownDefect) -> KnownDefect:
     return msgspec.structs.replace(defect, is_overridden=False, overridden_cover=None)
 
@@ -89,7 +94,7 @@ class KnownDefects:
         for defect_id in self._files.list_defect_ids():
             stored = self._files.read_defect(defect_id)
             self._defects[defect_id] = stored and stored[0]
-        self._scores: dict[str, dict[str, _Score]] = {}  # by the version's and the defect's digest
+        self._scores: dict[str, dict[tuple[str, bytes], _Score]] = {}  # by the version's digest
         self._newest_version, self._passing = 0, dict[str, list[str]]()  # contribution IDs
         self._covers: dict[str, Cover] = {}  # of the same defects
         self._tracer = "", CoverTracer()  # with its version's digest
@@ -222,19 +227,29 @@ class KnownDefects:
         """Return the scores by defect ID, with at most one search for each version."""
         defects = {key: defect for key, defect in self._defects.items() if defect is not None}
         scores = self._scores.get(version[1], {})
-        if missing := [defect for defect in defects.values() if defect.digest not in scores]:
+        if missing := [item for item in defects.values() if _get_score_key(item) not in scores]:
             samples = [defect.get_sample() for defect in missing]
             result = bank.score_patches(
                 np.concatenate(samples), version=version[0], priority=priority
             )
             starts: NDArray[np.intp] = np.cumsum([0, *map(len, samples[:-1])])
             scores = scores | {
-                defect.digest: _create_score(defect, result, start)
+                _get_score_key(defect): _create_score(defect, result, start)
                 for defect, start in zip(missing, starts, strict=True)
             }
             entries = [*self._scores.items(), (version[1], scores)]
             self._scores = dict(entries[-_CACHED_VERSION_COUNT:])
-        return {key: scores[defect.digest] for key, defect in defects.items()}
+        return {key: scores[_get_score_key(defect)] for key, defect in defects.items()}
+
+    def _compute_exact_score(
+        self, bank: PartTypeClient, defect_id: str, version: int, priority: Priority
+    ) -> float | None:
+        """Return None if the defect's file is missing or corrupt."""
+        read_defect = functools.partial(self._files.read_defect, defect_id)
+        if (stored := self._disk.run_operation(read_defect, bank.timeout_seconds)) is None:
+            return None
+        result = bank.score_patches(stored[1], version=version, top_count=1, priority=priority)
+        return float(np.nanmax(result.distances))
 
     def find_passing(
         self, bank: PartTypeClient, version: tuple[int, str], threshold: float, priority: Priority
@@ -244,14 +259,8 @@ class KnownDefects:
         for defect_id, score in self._score_samples(bank, version, priority).items():
             if score.lower_bound > threshold:
                 continue
-            read_defect = functools.partial(self._files.read_defect, defect_id)
-            if score.exact_score is None and (
-                stored := self._disk.run_operation(read_defect, bank.timeout_seconds)
-            ):
-                result = bank.score_patches(
-                    stored[1], version=version[0], top_count=1, priority=priority
-                )
-                score.exact_score = float(np.nanmax(result.distances))
+            if score.exact_score is None:
+                score.exact_score = self._compute_exact_score(bank, defect_id, version[0], priority)
             if score.exact_score is None or score.exact_score <= threshold:
                 passing[defect_id] = score
         return passing
@@ -267,6 +276,7 @@ class KnownDefects:
         tracer: CoverTracer,
         defect_id: str,
         cover: Cover,
+        threshold: float,
         deadline: float | None,
     ) -> bool:
         """Return whether an override applies to a defect that would pass."""
@@ -275,7 +285,21 @@ class KnownDefects:
         earlier = defect.overridden_cover
         if earlier is not None and earlier.vector_ids == cover.vector_ids:
             return True
-        has_gap = earlier is not None and tracer.has_gap(bank, earlier, cover, deadline)
+        latest = self._covers.get(defect_id)
+        if earlier and latest and latest.vector_ids == earlier.vector_ids:
+            earlier = latest  # Without a skipped version, the cluster need not be asked.
+
+        def find_version_cover(bank: PartTypeClient, version: int) -> Cover | None:
+            priority: Priority = "background" if deadline is None else "live"
+            score = self._compute_exact_score(bank, defect_id, version, priority)
+            if score is None or score > threshold:
+                return None
+            result = bank.score_patches(defect.get_sample(), version=version, priority=priority)
+            return find_cover(defect, result, threshold)
+
+        has_gap = earlier is not None and tracer.has_gap(
+            bank, earlier, cover, deadline, find_version_cover
+        )
         if has_gap is not None and cover.version >= self._newest_version:
             updated = msgspec.structs.replace(defect, overridden_cover=cover)
             self._update_override(
@@ -310,7 +334,7 @@ class KnownDefects:
         blocking_ids = {
             defect_id
             for defect_id, cover in covers.items()
-            if not self._check_override(bank, tracer, defect_id, cover, deadline)
+            if not self._check_override(bank, tracer, defect_id, cover, threshold, deadline)
         }
         passing = tracer.trace_covers(bank, covers, deadline)
         with self._lock:

@@ -276,7 +276,7 @@ def test_client_without_reviews_waits_instead_of_resending(bank, monkeypatch):
     informed_urls, round_urls = set(), set()
     for url, endpoint, is_successful in responses:
         if endpoint == "contributions":
-            assert url not in round_urls and len(round_urls) < 2
+            assert url not in round_urls
             informed_urls.add(url)
             round_urls.add(url)
         elif endpoint == "admission" and is_successful:

@@ -19,5 +19,5 @@ A tester of the fixes added these:
 | In an outage, a later approval is covered by an unsent copy, and evicted before that is quarantined | Fixed, and a withdrawn batch also stays until its copy search. `test_later_approval_is_not_evicted_while_a_copy_covers_it_in_an_outage` |
 | An old disk's withdrawal ignores an upload that a node of 0.4.0 has held | By the code, an upgraded node withdraws the rows when it acknowledges that upload, and otherwise the next sync does |
 | A replacement PC reorders rows that were withdrawn from a held upload | By the code, [the same rule](bug-reapproved-parts-dropped.md) as for a rejection prevents it |
-| Uploads proceed after a provisional copy search | Intended: equal and very near copies are quarantined at once, and the final search lists any others as suspect |
+| Uploads proceed after a provisional copy search | First judged harmless, wrongly. [Fixed](bug-unscored-batch-finds-no-copy.md) |
 | `withdraw_batch` ignores an orphan | Fixed: restoring it appends the withdrawal too. `test_an_orphan_is_restored_without_a_batch_that_was_withdrawn_meanwhile` |

@@ -127,6 +127,22 @@ def test_a_repeated_approval_is_deduplicated_until_its_batch_is_withdrawn(line):
         assert station.add_approved_patches(part, part_id="A-1", deduplicate=True) == 3
 
 
+def test_an_approval_after_an_administrators_withdrawal_is_a_new_batch(line):
+    part = line.sample_patches(20)
+    with line.open_station() as station:
+        assert station.add_approved_patches(part, deduplicate=True) == 1
+        line.sync_station(station)
+        assert station.add_approved_patches(part, deduplicate=True) == 1
+        line.client.withdraw_approval(line.part_type, 0, reason="a scratch")
+        line.wait_until(lambda: station.add_approved_patches(part, deduplicate=True) == 2)
+        line.sync_station(station)
+        state = station.get_state()
+        assert (state.withdrawn_batch_ids, state.incomplete_batch_ids) == ([1], [2])
+        assert station.add_approved_patches(part, deduplicate=True) == 3
+        line.sync_station(station)
+    assert line.compute_distances(part).max() == 0
+
+
 def test_a_batch_that_becomes_unconfirmed_during_a_summary_is_not_sent(line, monkeypatch):
     select_farthest = summary.Candidates.select_farthest
     with line.open_station() as station:

@@ -193,6 +193,30 @@ def test_withdrawal_of_an_evicted_batch_quarantines_its_copy(line):
         assert station.get_state().incomplete_batch_ids == [copy_id]
 
 
+def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(line, monkeypatch):
+    def fail_request(*_, **__):
+        raise errors.UnavailableError("no node answered")
+
+    part = 10 + create_part(0, 12)  # In the bank, these rows look as near as normal ones.
+    copy = part + 1.2 * create_part(1, 12)
+    monkeypatch.setattr(
+        line.client,
+        "submit_contribution",
+        functools.partial(line.client.submit_contribution, skip_review=True),
+    )
+    with line.open_station() as station:
+        batch_id = station.add_approved_patches(part)
+        with monkeypatch.context() as patch:
+            patch.setattr(delivery.Delivery, "reconcile_ledger", fail_request)
+            assert station.sync_contributions() == []
+        line.sync_station(station)
+        copy_id = station.add_approved_patches(copy)
+        station.withdraw_batch(batch_id)
+        line.settle_stations(station)
+        assert count_bank_rows(line, part, copy) == [0, 0]
+        assert station.get_state().incomplete_batch_ids == [copy_id]
+
+
 def test_replacement_disk_quarantines_the_copy_of_a_withdrawn_part(line):
     part = create_part(0)
     for directory_name, patches in (("s1", part), ("new", part[:5])):

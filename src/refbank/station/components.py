@@ -124,6 +124,7 @@ class Components:
             self.approvals = Approvals(
                 self.database,
                 self.reference_set,
+                self._heads.retractions,
                 options.min_patch_count,
                 self.reports.request_report,
             )

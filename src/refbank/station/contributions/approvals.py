@@ -17,8 +17,10 @@ from refbank.station.calibration.part_model import PartModel, PartSummary, is_bl
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
 from refbank.station.contributions.dimensions import get_confirmed_dimension, infer_dimension
+from refbank.station.contributions.outbox import Outbox
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.database import Database
+from refbank.station.retraction_log import RetractionLog
 from refbank.vectors import convert_to_array, reshape_to_rows
 
 _SHIFT_REASON = "it was approved during a shift of the inspected parts"
@@ -41,11 +43,12 @@ class Approvals:
         self,
         database: Database,
         reference_set: ReferenceSet,
+        log: RetractionLog,
         min_patch_count: int | None,
         on_change: Callable[[], None],
     ) -> None:
         """`on_change` is called when a batch starts to wait, or is confirmed."""
-        self._database, self._reference_set = database, reference_set
+        self._database, self._reference_set, self._log = database, reference_set, log
         self._min_patch_count, self._on_change = min_patch_count, on_change
         # Approved parts need not have been inspected, so they have a window of their own.
         self._window: tuple[PartModel, ShiftWindow] | None = None
@@ -64,7 +67,8 @@ class Approvals:
         array = convert_to_array(patches, "patches")
         digest = _compute_digest(array, part_id) if deduplicate else None
         with self._database.open_transaction():
-            if digest and (batch_id := self._reference_set.find_intact_batch(digest)):
+            batch_id = self._reference_set.find_intact_batch(digest) if digest else None
+            if batch_id and not self._is_withdrawn(batch_id):
                 return batch_id
             with self._database.update_properties() as properties:
                 rows = reshape_to_rows(array, get_confirmed_dimension(properties), name="patches")
@@ -89,6 +93,16 @@ class Approvals:
             logger.warning("batch_id=%d stays at the station until confirm_batch: %s", key, reason)
             self._on_change()
         return batch_id
+
+    def _is_withdrawn(self, batch_id: int) -> bool:
+        """The log has an administrator's withdrawal before a sync quarantines its batch."""
+        approval, withdrawals = self._reference_set.read_approval(batch_id), self._log.withdrawals
+        return any(
+            item.approval is None or item.approval.matches(approval)
+            for entry in (Outbox(self._database).list_entries() if withdrawals else ())
+            if batch_id in entry.batch_ids
+            for item in withdrawals.get(entry.digest, ())
+        )
 
     def _compare_with_earlier_batches(self, batch_id: int, rows: NDArray[Any]) -> dict[int, str]:
         """Without a calibration, a batch may be any variant, so only a blank one waits."""

@@ -31,6 +31,9 @@ class _WithdrawnRows:
     is_final: bool = True
 
     def add_rows(self, vectors: Vectors, distances: Distances | None = None) -> None:
+        if distances is None and self.vectors:
+            known_keys = compute_fingerprints(np.concatenate(self.vectors))
+            vectors = vectors[~np.isin(compute_fingerprints(vectors), known_keys)]
         if len(vectors):
             self.vectors.append(vectors)
             self.stored_distances.append(np.zeros(len(vectors)) if distances is None else distances)
@@ -49,6 +52,7 @@ class CopySearch:
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._ledger, self._outbox = ledger, Outbox(database)
         self._searched_keys: set[int | str] = set()
+        self._waits_for_publication = False
 
     def _download_rows(
         self, rows: _WithdrawnRows, digest: str, is_selected: Callable[[Withdrawal], bool]
@@ -74,7 +78,9 @@ class CopySearch:
         if len(vectors) != len(row_indices := record.list_withdrawn_rows()):
             raise UnavailableError(f"contribution_id={contribution_id} has another withdrawal")
         rows.add_rows(vectors[np.isin(row_indices, selected)])
-        if selected and record.withdrawn_version is not None and (head := bank.read_head()):
+        if selected and record.withdrawn_version is None and self._waits_for_publication:
+            bank.client.wait_until_retracted(bank.part_type, contribution_id, bank.timeout_seconds)
+        elif selected and record.withdrawn_version is not None and (head := bank.read_head()):
             bank.client.raise_floor(bank.part_type, head.version, head.digest)
         else:
             rows.is_final = False
@@ -83,13 +89,13 @@ class CopySearch:
         reference_set, outbox, rows = self._reference_set, self._outbox, _WithdrawnRows()
         stored_keys: set[int] = set()
         for segment, patches in reference_set.read_all_patches([batch_id]):
-            rows.add_rows(patches, segment.coverage["distance"])
-            stored_keys.update(compute_fingerprints(patches).tolist())
+            rows.add_rows(patches, distances := segment.coverage["distance"])
+            stored_keys.update(compute_fingerprints(patches)[np.isfinite(distances)].tolist())
         digests = set()
         for entry in (entry for entry in outbox.list_entries() if batch_id in entry.batch_ids):
             fingerprints, origins = read_row_origins(reference_set, outbox, entry)
             keys = set(fingerprints[origins["batch_id"] == batch_id].tolist())
-            if not keys or not keys <= stored_keys:  # They are evicted or corrupt.
+            if not keys or not keys <= stored_keys:  # They are evicted, corrupt or unscored.
                 digests.add(entry.digest)
                 if (vectors := outbox.read_all_vectors(entry)) is not None:
                     rows.add_rows(vectors[outbox.read_batch_ids(entry) == batch_id])
@@ -120,9 +126,9 @@ class CopySearch:
             self._searched_keys.add(key)
         return rows.is_final
 
-    def mark_copies(self) -> None:
-        """No upload may start before this has returned."""
-        run_query = self._database.run_query
+    def mark_copies(self, *, wait_for_publication: bool = False) -> None:
+        """No new row may be uploaded before this has returned with `wait_for_publication`."""
+        run_query, self._waits_for_publication = self._database.run_query, wait_for_publication
         for batch_id, last_batch_id in run_query(
             "SELECT batch_id, last_batch_id FROM withdrawals WHERE has_marked_copies != TRUE"
         ):

@@ -122,7 +122,7 @@ class Delivery:
         for entry in self._outbox.list_entries():
             if (error := self.ledger.find_review_error(entry.digest)) is not None:
                 self._apply_review(self._outbox.read_entry(entry.entry_id), error)
-        self.copy_search.mark_copies()
+        self.copy_search.mark_copies(wait_for_publication=True)
 
     def _store_receipt(self, entry: OutboxEntry, receipt: Receipt, version: int | None) -> None:
         if (entry.receipt, entry.version) == (receipt, version):

@@ -1,0 +1,17 @@
+# A withdrawal found no copy of a batch that was summarized in an outage
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A second image of the withdrawn defect was sent, nothing was listed, and the
+defect passed. It also showed once the nearest rows of the defect had left the bank.
+
+**Cause.** Such patches have no stored distance. Until the withdrawal is published, their rows hide
+each other's novelty, yet the search counted as final. Uploads also proceeded after a provisional
+search.
+
+**Fix.** Sent patches without a distance are treated like evicted ones, and a sync waits for the
+withdrawal's version before it searches and sends.
+
+**Cost.** In those cases a sync waits for one publication, or is incomplete and repeated.
+
+**Test.** `test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy`.

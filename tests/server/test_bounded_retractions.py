@@ -1,6 +1,7 @@
 """A version applies all retractions if it can in time. Otherwise some stay in the tail."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,8 +11,10 @@ from refbank import errors
 from refbank.protocol.ledger import Retraction
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.search import ExactIndex
+from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.ingest.withdrawals import Withdrawals
+from refbank.server.ledger.tail import Tail
 from refbank.server.merging import publication
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.testing import LocalCluster
@@ -103,6 +106,35 @@ def test_a_large_selection_takes_several_certified_versions(deferring_client):
     assert len(client.list_contribution_ids(name)) == 9
 
 
+def test_one_large_retraction_takes_several_certified_versions(deferring_client):
+    client, name = deferring_client, "import"
+    client.create_part_type(name, 2, 200)
+    vectors = np.random.default_rng(0).random((400_100, 2), np.float32)
+    vectors[:400_000] += np.linspace(1, 9, 400_000, dtype=np.float32)[:, None]
+    receipts = [
+        client.submit_contribution(name, rows, station_id="s", sequence=index, skip_review=True)
+        for index, rows in enumerate(np.split(vectors, [400_000]))
+    ]
+    first_version, retracted_id = (
+        client.wait_until_published(receipts[1]),
+        receipts[0].contribution_id,
+    )
+    client.retract_contribution(name, retracted_id, reason="a faulty camera")
+    version = client.wait_until_retracted(name, [retracted_id])
+    assert version > first_version + 1
+    for number in range(first_version + 1, version):
+        record = client.list_contributions(name, number)[0]
+        assert record.withdrawn_vector_ids and not record.withdrawals
+        live = np.delete(vectors, record.withdrawn_vector_ids, axis=0)
+        bank = client.export_vectors(name, number)
+        assert ExactIndex.build(live).search(bank)[0].max() == 0
+        radius = ExactIndex.build(bank).search(live)[0].max()
+        assert radius == pytest.approx(client.get_manifest(name, number).coverage_radius, rel=1e-5)
+    record = client.get_contribution(name, retracted_id)
+    assert (record.withdrawals, record.withdrawn_vector_ids) == ((), ())
+    assert np.array_equal(client.export_vectors(name), vectors[400_000:])
+
+
 def test_the_next_version_applies_a_withdrawal_from_a_deferred_contribution(deferring_client):
     client, name = deferring_client, "door"
     client.create_part_type(name, 2, 200)
@@ -142,7 +174,7 @@ def test_one_call_records_published_and_unpublished_contributions_once(
     assert client.get_manifest(name, client.wait_until_retracted(name, ids)).row_count == 0
 
 
-async def retract_beyond_budget(node, monkeypatch, unbounded_seconds):
+async def retract_beyond_budget(node, monkeypatch, unbounded_seconds, has_upload=True):
     """Retract two published contributions, of which the budget has room for one."""
 
     async def estimate_retractions(_, rows):
@@ -153,7 +185,8 @@ async def retract_beyond_budget(node, monkeypatch, unbounded_seconds):
     monkeypatch.setenv("REFBANK_UNBOUNDED_MERGE_SECONDS", str(unbounded_seconds))
     receipts = [await node.submit_rows(seed) for seed in (1, 2)]
     await node.publish_version()
-    await node.submit_rows(3)
+    if has_upload:
+        await node.submit_rows(3)
     for receipt in receipts:
         await node.retract_contribution(receipt)
     return receipts
@@ -191,10 +224,76 @@ async def test_uploads_are_published_if_applying_all_retractions_fails(nodes, mo
     assert list_retracted_versions(nodes[0]) == [0, 2, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="retractions that take over 150 s span several versions")
+@pytest.mark.xfail(strict=True, reason="an upload's deadline comes before a slow retraction")
 async def test_the_next_version_applies_a_slow_bulk_retraction(nodes, monkeypatch):
     await publish_after_failed_attempt(nodes[0], monkeypatch, "timeout")
     assert list_retracted_versions(nodes[0]) == [2, 2, 0]
+
+
+async def test_a_slow_retraction_that_delays_no_entry_takes_one_version(nodes, monkeypatch):
+    node, build_draft = nodes[0], publication.Publication._build_draft
+    await retract_beyond_budget(node, monkeypatch, 0.001, has_upload=False)
+    polls, read_cached = asyncio.Queue(), node.archive.coordinator.store.read_cached
+
+    async def record_poll(reads):
+        polls.put_nowait(reads)
+        return await read_cached(reads)
+
+    async def build_slow_draft(self, new, **options):
+        for _ in range(3 if len(new.retractions) > 1 else 0):
+            await polls.get()
+        return await build_draft(self, new, **options)
+
+    monkeypatch.setattr(node.archive.coordinator.store, "read_cached", record_poll)
+    monkeypatch.setattr(publication.Publication, "_build_draft", build_slow_draft)
+    await node.publish_version()
+    assert list_retracted_versions(node) == [2, 2]
+
+
+async def publish_during_endless_removal(node):
+    build_draft = publication.Publication._build_draft
+
+    async def build_draft_of_uploads(self, new, **options):
+        if new.retractions or new.withdrawals:
+            await asyncio.Event().wait()
+        return await build_draft(self, new, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(publication.Publication, "_build_draft", build_draft_of_uploads)
+        return await node.publish_version()
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("limit", ["delay", "age"])
+async def test_an_upload_is_published_however_slow_one_retraction_is(nodes, monkeypatch, limit):
+    await retract_beyond_budget(node := nodes[0], monkeypatch, 900 if limit == "age" else 0)
+    if limit == "age":
+        node._backlog.pending["p"] = PendingWork(1, waiting_since=time.monotonic() - 800)
+    else:
+        monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
+    await publish_during_endless_removal(node)
+    assert list_retracted_versions(node) == [0, 0, 0]
+    assert node.catalog.heads["p"].has_interrupted_removals
+    await node.publish_version()
+    assert list_retracted_versions(node) == [0, 3, 0]
+    assert not node.catalog.heads["p"].has_interrupted_removals
+
+
+@pytest.mark.timeout(120)
+async def test_an_upload_is_published_before_a_slow_withdrawal_which_stays(nodes, monkeypatch):
+    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
+    receipt = await (node := nodes[0]).submit_rows(1)
+    await node.publish_version()
+    await node.submit_rows(2)
+    await withdraw_row(node, receipt.contribution_id)
+    assert (await publish_during_endless_removal(node)).vector_count == 10
+    records = (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records
+    assert keys.PENDING + "p" in records
+    (entry,) = Tail.decode(records, "p").list_entries()
+    assert entry.row_indices == (2,)
+    await node.publish_version()
+    assert (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records == {}
 
 
 async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, monkeypatch):
@@ -206,14 +305,18 @@ async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, mon
     assert (await nodes[0].coordinator.transact(reads=[keys.TAILS])).records == {}
 
 
-async def test_a_withdrawal_is_recorded_while_the_retraction_is_pending(nodes, monkeypatch):
-    node = nodes[0]
-    contribution_id = (await retract_beyond_budget(node, monkeypatch, 0))[0].contribution_id
+async def withdraw_row(node, contribution_id):
     selection = RowSelection(contribution_id=contribution_id, row_indices=(2,))
     await Withdrawals(node.archive, node.ingest).withdraw_rows(
         WithdrawalRequest(reason="a scratch", contributions=(selection,)),
         SimpleNamespace(role="admin", subject="a"),
     )
+
+
+async def test_a_withdrawal_is_recorded_while_the_retraction_is_pending(nodes, monkeypatch):
+    node = nodes[0]
+    contribution_id = (await retract_beyond_budget(node, monkeypatch, 0))[0].contribution_id
+    await withdraw_row(node, contribution_id)
     (withdrawal,) = (await node.ingest.read_contribution(contribution_id)).withdrawals
     assert withdrawal.row_indices == (2,)
 

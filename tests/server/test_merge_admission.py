@@ -1,6 +1,8 @@
 """Admission keeps a merge within the publication deadline, whatever the data."""
 
 import asyncio
+import contextlib
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -8,8 +10,10 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
-from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.backlog import Backlog, PendingWork
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.server.ledger.tail import Tail
+from refbank.server.merging.scheduler import MergeScheduler
 from refbank.storage.metadata import Record, TransactionResult
 
 PART_TYPE = SimpleNamespace(name="p", dimension=256, capacity=2_000_000)
@@ -136,7 +140,6 @@ async def test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler():
     assert backlog.pending["hood"].tail_revision == 1
 
 
-@pytest.mark.xfail(strict=True, reason="admission ignores the merges of other part types")
 async def test_the_backlog_of_all_part_types_can_be_published_in_time():
     head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
     heads = {f"p{index}": head for index in range(30)}
@@ -151,6 +154,118 @@ async def test_the_backlog_of_all_part_types_can_be_published_in_time():
                 SimpleNamespace(**vars(PART_TYPE) | {"name": name}),
             )
             await backlog.admit_upload(archive, "s", "c", vectors)
+
+
+class Group:
+    """One node's backlog of 30 full banks, on 2 cores. Each upload is sampled at `pair_seconds`."""
+
+    def __init__(self, pair_seconds, node_count=1):
+        head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
+        self.names = [f"p{index}" for index in range(30)]
+        self.members = [SimpleNamespace(node_id=f"n{index}") for index in range(node_count)]
+        self.catalog = SimpleNamespace(
+            heads=dict.fromkeys(self.names, head),
+            part_types={
+                name: SimpleNamespace(**vars(PART_TYPE) | {"name": name, "group": "main"})
+                for name in self.names
+            },
+            rollbacks={},
+            list_group=lambda _: self.members,
+            add_removal_listener=lambda _: None,
+        )
+        self._archives = {}
+        for name, part_type in self.catalog.part_types.items():
+            archive = self._archives[name] = AsyncMock(part_type=part_type)
+            archive.name, archive.fetcher.run_with_blobs.return_value = name, [pair_seconds]
+        self.backlog = Backlog(
+            SimpleNamespace(catalog=self.catalog),
+            2,
+            AsyncMock(side_effect=self._archives.get),
+            is_single_host=False,
+        )
+
+    async def admit_upload(self, name, station_id, row_count):
+        vectors = np.broadcast_to(np.float32(0), (row_count, 256))
+        await self.backlog.admit_upload(self._archives[name], station_id, station_id, vectors)
+
+    async def count_admitted(self, names, station_count, row_count):
+        count = 0
+        for station in range(station_count):
+            for name in names:
+                with contextlib.suppress(OverloadedError):
+                    await self.admit_upload(name, f"s{station}", row_count)
+                    count += 1
+        return count
+
+    def add_polled_upload(self, name, row_count, **fields):
+        """Another node has acknowledged it, so this one has no sample."""
+        receipt = SimpleNamespace(
+            station_id="s", contribution_id="c", row_count=row_count, digest="0" * 64
+        )
+        tail = Tail((SimpleNamespace(receipt=receipt, blob="b"),))
+        self.backlog.pending[name] = PendingWork(1, tail=tail, **fields)
+
+
+@pytest.mark.parametrize(("node_count", "majority"), [(1, 1), (5, 3)])
+async def test_flooded_part_types_fit_a_majority_and_leave_room_for_a_quiet_one(
+    node_count, majority
+):
+    group = Group(UNPRUNABLE, node_count)
+    count = await group.count_admitted(group.names[:10], 30, 4000)
+    seconds = estimate_total(MergeContext(PART_TYPE, 2_000_000, 2), create_flood(4000, 1e-9)[:1])
+    assert 600 < count * seconds / majority < 780
+    await group.admit_upload("p29", "s", 1000)
+
+
+async def test_an_hour_of_all_part_types_is_admitted_at_once():
+    group = Group(CLUSTERED, 5)
+    for name in group.names[1:]:
+        group.add_polled_upload(name, 24 * 4000)
+    assert await group.count_admitted(["p0"], 24, 4000) == 24
+
+
+@pytest.mark.parametrize(("pair_seconds", "expected"), [(CLUSTERED, 1), (UNPRUNABLE, 0)])
+async def test_other_nodes_uploads_count_at_their_sampled_cost(pair_seconds, expected):
+    group = Group(pair_seconds)
+    for name in group.names[:4]:
+        group.add_polled_upload(name, 80_000)
+    assert await group.count_admitted(["p29"], 1, 4000) == expected
+
+
+async def test_part_types_that_cannot_merge_do_not_block_the_others():
+    group = Group(UNPRUNABLE)
+    for name in group.names[:4]:
+        group.add_polled_upload(name, 80_000, waiting_since=time.monotonic() - 901)
+    await group.admit_upload("p29", "s", 4000)
+
+
+async def test_pending_retractions_reduce_the_room():
+    counts = []
+    for fields in {}, {"tail": Tail(retractions=("r",))}, {"has_interrupted_removals": True}:
+        group = Group(UNPRUNABLE)
+        group.backlog.pending["p0"] = PendingWork(1, first_seen_at=time.monotonic() - 500, **fields)
+        counts.append(await group.count_admitted(["p0"], 40, 4000))
+    assert 40 > counts[0] > counts[1] > 24 > counts[2] == 0
+
+
+@pytest.mark.parametrize("busy_index", [0, 1])
+def test_an_idle_node_starts_before_one_with_a_long_merge(busy_index, monkeypatch):
+    group, now = Group(UNPRUNABLE, 2), time.monotonic()
+    monkeypatch.setattr(
+        "refbank.server.merging.scheduler.time", SimpleNamespace(monotonic=lambda: now)
+    )
+    group.add_polled_upload("p0", 80_000, lease=Record(b"n%d/token" % busy_index, 1))
+    group.add_polled_upload("p1", 80_000, first_seen_at=now - 100, lease_changed_at=now)
+    for index, member in enumerate(group.members):
+        peers = SimpleNamespace(member=member, list_writable=list)
+        services = SimpleNamespace(
+            coordinator=SimpleNamespace(catalog=group.catalog, peers=peers),
+            workers=SimpleNamespace(is_full=False),
+        )
+        backlog, witness_wait = group.backlog, SimpleNamespace(may_publish=True)
+        scheduler = MergeScheduler(services, None, backlog, None, witness_wait)
+        loads = backlog.estimate_merger_loads()
+        assert scheduler._should_start("p1", backlog.pending["p1"], loads) == (index != busy_index)
 
 
 def test_the_largest_upload_is_admitted_or_refused_by_its_sampled_cost(admit_upload):

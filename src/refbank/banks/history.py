@@ -28,6 +28,7 @@ from refbank.banks.station_totals import StationTotals
 from refbank.banks.tables import GrowingTable, RowIndex, RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
+    PARTIAL_RETRACTION_AUTHOR,
     ContributionRecord,
     LedgerChunk,
     LedgerEntry,
@@ -336,31 +337,39 @@ class History:
         with self._lock:
             versions = self._withdrawing_versions.get(first_vector_id, [])
         versions = [v for v in versions if max_version is None or v <= max_version]
-        withdrawals = tuple(
-            item
+        applied = [
+            (version, item)
             for version in versions
             for item in self._read_version_chunk(version).withdrawals
             if item.contribution_id == record.receipt.contribution_id
-        )
-        row_indices = sorted({index for item in withdrawals for index in item.row_indices})
+        ]
+        requested = [pair for pair in applied if pair[1].withdrawn_by != PARTIAL_RETRACTION_AUTHOR]
+        listed = requested if record.retracted_version else applied
+        row_indices = sorted({index for _, item in listed for index in item.row_indices})
         return msgspec.structs.replace(
             record,
-            withdrawals=withdrawals,
+            withdrawals=tuple(item for _, item in requested),
             withdrawn_vector_ids=tuple(first_vector_id + index for index in row_indices),
-            withdrawn_version=max(versions, default=None),
+            withdrawn_version=max((version for version, _ in requested), default=None),
         )
 
     def get_withdrawal_version(self, withdrawal: Withdrawal) -> int:
         """Return the version that applies it, or 0."""
         return self._withdrawal_versions.get(withdrawal.withdrawal_id, 0)
 
-    def list_withdrawn_ids(self, max_version: int) -> list[int]:
-        """Return the vector IDs that the versions up to `max_version` withdraw."""
+    def list_withdrawn_ids(self, max_version: int, *, requested_only: bool = False) -> list[int]:
+        """Return the vector IDs that the versions up to `max_version` withdraw.
+
+        Without `requested_only`, they include those that an unfinished retraction has removed.
+        """
         with self._lock:
             table, first_ids = self.get_table(), sorted(self._withdrawing_versions)
         records = self._read_records(
             table[table["first_vector_id"].searchsorted(first_ids)], max_version
         )
+        if requested_only:
+            pairs = zip(first_ids, records, strict=True)
+            return [first + i for first, record in pairs for i in record.list_withdrawn_rows()]
         return [vector_id for record in records for vector_id in record.withdrawn_vector_ids]
 
     def get_blob(self, first_vector_id: int) -> str:

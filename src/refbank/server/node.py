@@ -162,7 +162,13 @@ class Node:
             self.reporter.add_problem_source(self.rejoin.list_sqlite_problems)
             self.reporter.add_problem_source(self.coordinator.list_problems)
 
-        self.backlog, self._workers = Backlog(self.coordinator, merge_thread_count), WorkerPool()
+        self._workers = WorkerPool()
+        self.backlog = Backlog(
+            self.coordinator,
+            merge_thread_count,
+            self.archives.open_archive,
+            is_single_host=config.metadata != "etcd",
+        )
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )

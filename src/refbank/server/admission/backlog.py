@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.messages import PartType
+from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import (
     MAX_UPLOAD_SECONDS,
+    REMOVAL_SECONDS,
     AdmissionDecision,
     MergeContext,
     PendingUpload,
@@ -32,6 +36,7 @@ from refbank.vectors import Vectors
 POLL_INTERVAL_SECONDS = 0.5
 _IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
 _MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
+_STUCK_SECONDS = 900.0  # An older backlog that no node merges does not limit other part types.
 _EMPTY_TAIL = Tail()
 
 
@@ -43,17 +48,32 @@ class PendingWork:
     revision: int = 0
     first_seen_at: float = field(default_factory=time.monotonic)
     changed_at: float = field(default_factory=time.monotonic)
+    waiting_since: float = field(default_factory=time.monotonic)  # of an upload or a withdrawal
     tail: Tail = field(default_factory=Tail)
     tail_revision: int = 0
     tail_read_at: float = 0.0
     retry_seconds: float = 0.0  # the delay after this node's last failed merge
     retry_at: float = 0.0
+    has_interrupted_removals: bool = False  # as in the head
     lease: Record | None = None
     lease_changed_at: float = field(default_factory=time.monotonic)
 
+    @property
+    def merger_id(self) -> str | None:
+        return self.lease.value.decode().partition("/")[0] if self.lease else None
+
 
 class Backlog:
-    def __init__(self, coordinator: Coordinator, merge_thread_count: int) -> None:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        merge_thread_count: int,
+        open_archive: Callable[[str], Awaitable[Archive]] | None = None,
+        *,
+        is_single_host: bool = True,
+    ) -> None:
+        """Without `open_archive`, an upload starts no sampling of other part types."""
+        self._open_archive, self._is_single_host = open_archive, is_single_host
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
         self._idle_poll_due_at = 0.0
@@ -98,17 +118,23 @@ class Backlog:
                     work.tail_revision, work.tail_read_at = revision, now
                 except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
                     log_failure(f"reading the tail of {name}", error)
+            if work.tail_revision == revision and not (
+                work.tail.contributions or work.tail.withdrawals
+            ):  # Retractions and resizes yield to an upload, however long they have run.
+                work.waiting_since = now
+            work.has_interrupted_removals = bool(head and head.has_interrupted_removals)
             pending[name] = work
         self.pending = pending
 
-    def _get_costs(self, name: str) -> MergeCosts:
+    def _get_costs(self, part_type: PartType) -> MergeCosts:
+        name = part_type.name
         head, costs, work = (
             self._catalog.heads.get(name),
             self._costs.get(name),
             self._get_work(name),
         )
         if costs is None or costs.head != head:
-            costs = self._costs[name] = MergeCosts(head)
+            costs = self._costs[name] = MergeCosts(part_type, head)
         costs.update_tail(work.tail if work else _EMPTY_TAIL, time.monotonic())
         return costs
 
@@ -119,25 +145,62 @@ class Backlog:
 
     def _create_context(self, part_type: PartType) -> MergeContext:
         head, work = self._catalog.heads.get(part_type.name), self._get_work(part_type.name)
+        removal_seconds = 0.0
+        if work and (work.tail.retractions or work.tail.withdrawals):  # Most take a few seconds.
+            removal_seconds = min(time.monotonic() - work.first_seen_at, REMOVAL_SECONDS)
         return MergeContext(
             part_type,
             head.row_count if head else 0,
             self._thread_count,
             head.merge_slowdown if head else 1.0,
-            time.monotonic() - work.first_seen_at if work else 0.0,
+            time.monotonic() - work.waiting_since if work else 0.0,
+            removal_seconds,
+            bool(work and work.has_interrupted_removals),
+        )
+
+    def _estimate_backlogs(self) -> dict[str, tuple[float, float]]:
+        """Return the least and the largest duration of the next merge of the group's part types."""
+        part_types = {name: costs.part_type for name, costs in self._costs.items()}
+        part_types |= {n: p for n in self.pending if (p := self._catalog.part_types.get(n))}
+        backlogs = {}
+        for name, part_type in part_types.items():
+            context = self._create_context(part_type)
+            if context.age_seconds < _STUCK_SECONDS or self.pending[name].lease:
+                backlogs[name] = self._get_costs(part_type).get_uploads().estimate_range(context)
+        return backlogs
+
+    def estimate_merger_loads(self) -> dict[str | None, float]:
+        """Return the estimated duration of the running merges, by the ID of their node."""
+        loads: dict[str | None, float] = {}
+        for name, (_, seconds) in self._estimate_backlogs().items():
+            if work := self._get_work(name):
+                loads[work.merger_id] = loads.get(work.merger_id, 0.0) + seconds
+        return loads
+
+    def _create_group_context(self, part_type: PartType) -> MergeContext:
+        """The deadline must hold with a bare majority. Nodes on one host share its cores."""
+        others = [
+            item for name, item in self._estimate_backlogs().items() if name != part_type.name
+        ]
+        group_size = 1 if self._is_single_host else len(self._catalog.list_group(part_type.group))
+        return replace(
+            self._create_context(part_type),
+            node_count=compute_majority(group_size),
+            least_other_seconds=sum(least for least, _ in others),
+            other_seconds=sum(largest for _, largest in others),
         )
 
     def estimate_seconds(self, part_type: PartType, tail: Tail) -> list[float]:
         """Return the share of each of `tail`'s contributions in the duration of their merge."""
-        uploads = PendingUploads(self._get_costs(part_type.name).list_tail_uploads(tail))
+        uploads = PendingUploads(self._get_costs(part_type).list_tail_uploads(tail))
         seconds: list[float] = uploads.estimate_seconds(self._create_context(part_type)).tolist()
         return seconds
 
     def _decide_admission(self, archive: Archive, upload: PendingUpload) -> AdmissionDecision:
         if archive.name not in self.pending:
             self._idle_poll_due_at = 0.0
-        uploads = self._get_costs(archive.name).get_uploads()
-        verdict = uploads.decide_admission(upload, self._create_context(archive.part_type))
+        uploads = self._get_costs(archive.part_type).get_uploads()
+        verdict = uploads.decide_admission(upload, self._create_group_context(archive.part_type))
         if verdict.should_sample or verdict.needs_sample:
             self._start_sampling(archive)
         return verdict
@@ -145,8 +208,18 @@ class Backlog:
     def _start_sampling(self, archive: Archive) -> asyncio.Task[None]:
         return self._samplings.start_task(
             f"sampling of {archive.name}",
-            lambda: self._get_costs(archive.name).sample_tail(archive, self.workers),
+            lambda: self._get_costs(archive.part_type).sample_tail(archive, self.workers),
         )
+
+    async def _sample_other_tails(self, archive: Archive, upload: PendingUpload) -> None:
+        """Sample the least certain backlogs, until they leave room for `upload`."""
+        backlogs = self._estimate_backlogs().items()
+        gains = {n: high - low for n, (low, high) in backlogs if high > low and n in self.pending}
+        for name in sorted(gains, key=gains.__getitem__, reverse=True):
+            if self._open_archive is None or not self._decide_admission(archive, upload).refusal:
+                return
+            with contextlib.suppress(RefbankError):  # It then counts at its worst case.
+                await asyncio.wait([self._start_sampling(await self._open_archive(name))])
 
     async def _sample_upload(
         self, archive: Archive, upload: PendingUpload, vectors: Vectors
@@ -155,7 +228,10 @@ class Backlog:
         await asyncio.shield(self._start_sampling(archive))
         if not self._decide_admission(archive, upload).needs_sample:
             return upload
-        costs = self._get_costs(archive.name)
+        await self._sample_other_tails(archive, upload)
+        if not self._decide_admission(archive, upload).needs_sample:
+            return upload
+        costs = self._get_costs(archive.part_type)
         return await costs.sample_candidate(archive, self.workers, upload, vectors)
 
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
@@ -169,7 +245,7 @@ class Backlog:
     ) -> None:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
         name, upload = archive.name, PendingUpload(station_id, len(vectors))
-        self._get_costs(name).release_upload(contribution_id)  # of an attempt that failed
+        self._get_costs(archive.part_type).release_upload(contribution_id)  # of a failed attempt
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
             self._waiting_counts[name] += 1
             try:
@@ -185,7 +261,7 @@ class Backlog:
             )
         if verdict.refusal:
             raise _create_refusal(name, verdict)
-        self._get_costs(name).reserve_upload(contribution_id, upload, time.monotonic())
+        self._get_costs(archive.part_type).reserve_upload(contribution_id, upload, time.monotonic())
 
 
 def _create_refusal(name: str, verdict: AdmissionDecision) -> OverloadedError:

@@ -21,6 +21,11 @@ _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
 _MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
 _MAX_COUNT, _MAX_STATION_COUNT = 5000, 4000
 MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
+# For each merging node, of all of a group's part types. A part type may have a multiple of what
+# remains free, so that flooded ones always leave room for one with a smaller backlog.
+_MAX_NODE_SECONDS, _MAX_FREE_RATIO = 780.0, 2.0
+_NEGLIGIBLE_OTHER_SECONDS = 60.0  # for each merging node; it fits beside any one part type
+REMOVAL_SECONDS = 90.0  # of each version that applies removals, which their budget aims at
 # Of the uploads that are estimated at the worst case, which a slower processor can exceed.
 _BACKGROUND_SAMPLING_SECONDS, _MAX_UNSAMPLED_SECONDS = 100.0, 160.0
 _MIN_SAMPLING_GAIN_SECONDS = 20.0
@@ -40,7 +45,20 @@ class MergeContext:
     bank_row_count: int
     thread_count: int
     slowdown: float = 1.0
-    age_seconds: float = 0.0  # of the oldest pending entry
+    age_seconds: float = 0.0  # of the oldest pending upload or withdrawal
+    removal_seconds: float = 0.0
+    has_interrupted_removals: bool = False
+    node_count: int = 1  # that merge at the same time
+    # The group's other part types, with their unsampled uploads at the worst and at the least cost.
+    other_seconds: float = 0.0
+    least_other_seconds: float = 0.0
+
+    def compute_share_seconds(self, other_seconds: float) -> float:
+        """Return how long this part type's merge may be, if the others' take `other_seconds`."""
+        free_seconds = max(self.node_count * _MAX_NODE_SECONDS - other_seconds, 0.0)
+        if other_seconds > self.node_count * _NEGLIGIBLE_OTHER_SECONDS:
+            return free_seconds * _MAX_FREE_RATIO / (1 + _MAX_FREE_RATIO)
+        return np.inf
 
 
 @dataclass(frozen=True)
@@ -60,10 +78,27 @@ class PendingUploads:
         self._stations = np.array([indices.setdefault(u.station_id, len(indices)) for u in uploads])
         self._row_counts = np.array([upload.row_count for upload in uploads], np.int64)
         self._pair_seconds = np.array([upload.pair_seconds for upload in uploads], np.float64)
+        self._cached_range: tuple[object, float, float] = None, 0.0, 0.0
 
     def estimate_seconds(self, context: MergeContext) -> Seconds:
         """Return each upload's share of the merge's duration, without the slowdown."""
         return _estimate_seconds(context, self._row_counts, self._pair_seconds)
+
+    def estimate_range(self, context: MergeContext) -> tuple[float, float]:
+        """Return the merge's duration with unsampled uploads at the least and the worst cost."""
+        key = (context.part_type, context.bank_row_count, context.thread_count)
+        if self._cached_range[0] != key:  # Each admission needs that of every other part type.
+            least = _estimate_seconds(context, self._row_counts, np.nan_to_num(self._pair_seconds))
+            self._cached_range = (
+                key,
+                float(least.sum()),
+                float(self.estimate_seconds(context).sum()),
+            )
+        _, least_seconds, seconds = self._cached_range
+        return (
+            context.slowdown * least_seconds + context.removal_seconds,
+            context.slowdown * seconds + context.removal_seconds,
+        )
 
     def decide_admission(self, upload: PendingUpload, context: MergeContext) -> AdmissionDecision:
         station = self._station_indices.get(upload.station_id, len(self._station_indices))
@@ -72,13 +107,24 @@ class PendingUploads:
         pair_seconds = np.append(self._pair_seconds, upload.pair_seconds)
         is_own, is_unsampled = stations == station, np.isnan(pair_seconds)
 
-        def find_refusal(seconds: Seconds) -> str | None:
+        def find_refusal(seconds: Seconds, other_seconds: float) -> str | None:
+            if context.has_interrupted_removals:
+                return "to wait for a slow retraction or withdrawal"
             station_seconds = context.slowdown * np.bincount(stations, seconds)
+            # The slowdown changes only with a version, so it must not refuse every first upload.
+            total_seconds = station_seconds.sum() if len(stations) > 1 else seconds[-1]
+            # Removals shrink the limit of all stations and that of one in proportion.
+            station_seconds *= _MAX_SECONDS / (_MAX_SECONDS - context.removal_seconds)
             excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
             row_bytes, own = 4 * context.part_type.dimension, f"station_id={upload.station_id!r}"
             limits = [
                 ("s since its oldest entry", context.age_seconds, MAX_BACKLOG_AGE_SECONDS),
                 ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
+                (
+                    "s of merging beside other part types",
+                    total_seconds + context.removal_seconds,
+                    context.compute_share_seconds(other_seconds),
+                ),
                 ("bytes", row_bytes * row_counts.sum(), _MAX_BYTES),
                 ("uploads", len(stations), _MAX_COUNT),
                 ("s of merging for this upload", seconds[-1], MAX_UPLOAD_SECONDS),
@@ -96,13 +142,16 @@ class PendingUploads:
 
         seconds = _estimate_seconds(context, row_counts, pair_seconds)
         least_seconds = _estimate_seconds(context, row_counts, np.nan_to_num(pair_seconds))
-        refusal, is_final = find_refusal(seconds), find_refusal(least_seconds) is not None
+        refusal = find_refusal(seconds, context.other_seconds)
+        is_final = find_refusal(least_seconds, context.least_other_seconds) is not None
         gain_seconds = context.slowdown * (seconds - least_seconds)[is_unsampled].sum()
         threshold = _MIN_SAMPLING_GAIN_SECONDS if refusal else _MAX_UNSAMPLED_SECONDS
         refinement_seconds = estimate_refinement_seconds(
             context.part_type.dimension, int(row_counts[is_unsampled].sum()), context.thread_count
         )
         is_uncertain = gain_seconds > threshold or refinement_seconds > _MAX_REFINEMENT_SECONDS
+        if refusal and find_refusal(seconds, 0.0) is None:  # Any part type's sample may admit it.
+            is_uncertain = True
         own_seconds = float(_estimate_seconds(context, row_counts[-1:], pair_seconds[-1:])[0])
         return AdmissionDecision(
             refusal,

@@ -11,6 +11,7 @@ import numpy as np
 
 from refbank.banks.contributions import compute_digest_key
 from refbank.banks.tasks import Leaf
+from refbank.protocol.messages import PartType
 from refbank.server.admission.backlog_limits import PendingUpload, PendingUploads
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
@@ -25,8 +26,8 @@ logger = logging.getLogger(__name__)
 
 
 class MergeCosts:
-    def __init__(self, head: Head | None) -> None:
-        self.head = head
+    def __init__(self, part_type: PartType, head: Head | None) -> None:
+        self.part_type, self.head = part_type, head
         self._tail = Tail()
         self._reservations: dict[str, tuple[float, PendingUpload]] = {}  # with their expiry times
         self._pair_seconds: dict[str, float] = {}  # by contribution ID

@@ -11,6 +11,7 @@ import os
 import time
 from collections import defaultdict
 from dataclasses import dataclass, replace
+from typing import Any
 
 import msgspec
 
@@ -20,7 +21,13 @@ from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import MergeProgress, Receipt
+from refbank.protocol.ledger import (
+    PARTIAL_RETRACTION_AUTHOR,
+    MergeProgress,
+    Receipt,
+    Retraction,
+    Withdrawal,
+)
 from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
@@ -33,12 +40,14 @@ from refbank.server.merging import decisions
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.leases import Lease, LeaseLostError
 from refbank.server.merging.progress import create_progress, create_tree_progress
-from refbank.server.merging.retraction_budget import (
-    INITIAL_BUDGET,
+from refbank.server.merging.removal_deadline import (
+    BUDGETED_MERGE_SECONDS,
     UNBOUNDED_MERGE_SECONDS,
     UNBOUNDED_MERGE_SECONDS_VARIABLE,
-    RetractionBudget,
+    RemovalDeadline,
+    has_urgent_removal,
 )
+from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
@@ -77,7 +86,7 @@ class Publication:
         self._next_resize_step: int | None = None
         self._target_capacity = self._part_type.capacity
         self._priorities: dict[str, int] = {}
-        self._unbounded_until = 0.0  # Until then, a round ignores `_budget`.
+        self._unbounded_seconds = 0.0  # If positive, a round first ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
         self.is_committing, self.merge_progress = False, MergeProgress()
@@ -126,7 +135,7 @@ class Publication:
         self._resize_step = self._next_resize_step = self._head.resize_step if self._head else None
         if not (self._head and self._head.deferred_retraction_count):
             seconds = os.environ.get(UNBOUNDED_MERGE_SECONDS_VARIABLE, UNBOUNDED_MERGE_SECONDS)
-            self._unbounded_until = started_at + float(seconds)
+            self._unbounded_seconds = float(seconds)
         await self._archive.catch_up(self._head)
         self._draft = await self._archive.read_manifest(self._head.digest) if self._head else None
         self.compaction = self._archive.compaction.get_stored(self._draft)
@@ -248,36 +257,132 @@ class Publication:
                 raise
             logger.warning("no reachable node has blob %s; recomputing the bank", error.digest)
             budget = self._budget  # This rescores the whole history anyway.
-            draft = await self._build_draft(new, recompute=True)
-        await self._archive.collector.protect_blobs(draft.list_blobs(), self._head_version)
+            draft = await self._build_draft(new, base=self._draft, recompute=True)
         self._draft, self._merged, self._budget = draft, tail, budget
         return draft
 
-    async def _estimate_retractions(self, rows: ContributionTable) -> list[int]:
-        costs: list[int] = await self._archive.fetcher.run_with_blobs(
+    async def _run_cost_function(self, function_name: str, *arguments: object) -> Any:
+        return await self._archive.fetcher.run_with_blobs(
             functools.partial(
                 self._services.workers.run_function,
                 self._name,
-                "refbank.banks.retraction_costs:estimate_retraction_costs",
-                *(self._archive.store.directory, self._draft, rows),
+                f"refbank.banks.retraction_costs:{function_name}",
+                *(self._archive.store.directory, self._draft, *arguments),
             )
         )
+
+    async def _estimate_retractions(self, rows: ContributionTable) -> list[int]:
+        costs: list[int] = await self._run_cost_function("estimate_retraction_costs", rows)
         return costs
 
+    async def _split_retraction(
+        self, retraction: Retraction, max_cost: int
+    ) -> tuple[Withdrawal | None, int]:
+        history = self._archive.store.history
+        row = history.get_table()[history.find_indices([retraction.contribution_id])[0]]
+        row_indices, cost = await self._run_cost_function(
+            "select_partial_retraction",
+            int(row["first_vector_id"]),
+            int(row["row_count"]),
+            max_cost,
+        )
+        part = Withdrawal(
+            contribution_id=retraction.contribution_id,
+            row_indices=tuple(row_indices),
+            withdrawn_by=PARTIAL_RETRACTION_AUTHOR,
+            reason=retraction.reason,
+            withdrawn_at=retraction.retracted_at,
+        )
+        return part if row_indices else None, cost
+
+    def _exclude_slow_withdrawals(self, new: Tail) -> Tail:
+        """Return `new`, without its withdrawals of published rows unless they are negligible."""
+        if (base := self._draft) is None or not new.withdrawals:
+            return new
+        history = self._archive.store.history
+        indices = history.find_indices([item.contribution_id for item in new.withdrawals])
+        pairs = list(zip(new.withdrawals, indices.tolist(), strict=True))
+        row_count = sum(len(item.row_indices) for item, index in pairs if index >= 0)
+        if self._budget.is_negligible(2 * row_count * base.vector_count // max(base.row_count, 1)):
+            return new
+        return replace(new, withdrawals=tuple(item for item, index in pairs if index < 0))
+
     async def _build_bounded_draft(self, new: Tail) -> tuple[Manifest, RetractionBudget]:
-        """Apply all retractions if that finishes in time, and otherwise those within the budget."""
+        """Apply all removals if that finishes in time, else those within the budget, else none."""
         budget = replace(self._budget)  # A cancelled or failed round spends nothing.
-        limited = await self._limit_tail(new, budget)
-        if budget.deferred and (seconds := self._unbounded_until - time.monotonic()) > 0:
-            try:
-                async with asyncio.timeout(seconds):
-                    return await self._build_draft(new, recompute=False), self._budget
-            except MissingBlobError:
-                raise
-            except Exception as error:  # A smaller merge may also fit in memory or on the disk.
-                self._unbounded_until = 0.0
-                logger.warning("deferring retractions of part_type=%s: %r", self._name, error)
-        return await self._build_draft(limited, recompute=False), budget
+        limited, base = await self._limit_tail(new, budget), self._draft
+        should_try_all = bool(budget.deferred and self._unbounded_seconds)
+        if (
+            not should_try_all
+            and budget.is_negligible(budget.spent_count - self._budget.spent_count)
+            and self._exclude_slow_withdrawals(new) is new
+        ):
+            return await self._build_draft(limited, base=base), budget
+
+        # The uploads are merged first, so that no interruption discards their work.
+        fallback_budget = replace(self._budget)
+        fallback_budget.record_interruption()
+        urgent = await self._limit_tail(self._exclude_slow_withdrawals(new), fallback_budget)
+        if new.contributions or self._budget.is_interrupted:
+            base = await self._build_draft(urgent, base=base)
+        if should_try_all and (draft := await self._try_all_removals(new, base)):
+            return draft, self._budget
+        deadline = RemovalDeadline(BUDGETED_MERGE_SECONDS)
+        if not self._budget.is_interrupted and (
+            draft := await self._build_removals(limited, base, deadline)
+        ):
+            return draft, budget
+        self._unbounded_seconds = 0.0
+        if base is None or base is self._draft:
+            base = await self._build_draft(urgent, base=base)
+        return base, fallback_budget
+
+    async def _try_all_removals(self, new: Tail, base: Manifest | None) -> Manifest | None:
+        try:
+            deadline = RemovalDeadline(self._unbounded_seconds)
+            if draft := await self._build_removals(new, base, deadline, yields_to_removals=True):
+                return draft
+        except MissingBlobError:
+            raise
+        except Exception as error:  # A smaller merge may also fit in memory or on the disk.
+            logger.warning("deferring retractions of part_type=%s: %r", self._name, error)
+        self._unbounded_seconds = 0.0
+        return None
+
+    async def _build_removals(
+        self,
+        new: Tail,
+        base: Manifest | None,
+        deadline: RemovalDeadline,
+        *,
+        yields_to_removals: bool = False,
+    ) -> Manifest | None:
+        """Apply the removals of `new` to `base`, which has its uploads. None after `deadline`."""
+        merge = asyncio.create_task(self._build_draft(replace(new, contributions=()), base=base))
+        merged_count = len(self._merged.contributions) + len(new.contributions)
+        try:
+            while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
+                work, now = self._backlog.pending.get(self._name), time.monotonic()
+                tail, publication_seconds = work.tail if work else new, 0.0
+                if is_delaying := bool(merged_count or tail.contributions):
+                    unmerged = replace(tail, contributions=tail.contributions[merged_count:])
+                    publication_seconds = sum(s for _, s in self._estimate_seconds(unmerged))
+                    publication_seconds += now - work.waiting_since if work else 0.0
+                elif yields_to_removals:
+                    is_delaying = has_urgent_removal(tail, await self._poll_priorities())
+                if deadline.is_exceeded(is_delaying, publication_seconds, now):
+                    self._log_step("interrupted a merge of removals")
+                    return None
+            return merge.result()
+        finally:
+            merge.cancel()
+
+    async def _poll_priorities(self) -> dict[str, int]:
+        with contextlib.suppress(UnavailableError):  # The next poll repeats it.
+            prefix = keys.format_priority_key(self._name, "")
+            result = await self._archive.coordinator.store.read_cached([prefix])
+            return decode_priorities(result.records, self._name)
+        return self._priorities
 
     async def _limit_tail(self, new: Tail, budget: RetractionBudget) -> Tail:
         """Return `new` with the retractions that `budget` selects."""
@@ -289,8 +394,9 @@ class Publication:
             self._draft.vector_count,
             self._estimate_retractions,
             self._priorities,
+            self._split_retraction,
         )
-        return replace(new, retractions=tuple(retractions))
+        return Tail(new.contributions, tuple(retractions), new.withdrawals + budget.parts)
 
     async def _postpone_growth(self, new: Tail) -> None:
         """Keep the base's capacity if a larger bank would fill a disk."""
@@ -312,6 +418,7 @@ class Publication:
         capacity = self._part_type.capacity
         if base is None or not (
             new.retractions
+            or self._exclude_slow_withdrawals(new) is not new
             or capacity != base.capacity
             or 2 * new.row_count > MAX_DELTA_FRACTION * base.row_count
         ):
@@ -324,8 +431,10 @@ class Publication:
             return False
         return True
 
-    async def _build_draft(self, new: Tail, *, recompute: bool) -> Manifest:
-        archive, base, services = self._archive, self._draft, self._services
+    async def _build_draft(
+        self, new: Tail, *, base: Manifest | None, recompute: bool = False
+    ) -> Manifest:
+        archive, services = self._archive, self._services
         task_outputs = []
         if not recompute:
             await archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
@@ -366,6 +475,7 @@ class Publication:
                 may_compact=may_compact,
             )
         )
+        await archive.collector.protect_blobs(draft.list_blobs(), self._head_version)
         return draft
 
     async def _distribute_draft(self, draft: Manifest) -> list[str]:
@@ -412,6 +522,7 @@ class Publication:
             retracted_version=self._find_retracted_version(),
             retraction_budget=self._budget.compute_next_limit(elapsed_seconds),
             deferred_retraction_count=self._budget.deferred_count,
+            has_interrupted_removals=self._budget.is_interrupted,
             resize_step=self._next_resize_step if is_resizing else None,
             is_resize_postponed=self._is_resize_postponed,
         )

@@ -1,8 +1,9 @@
 """Chooses the retractions that one version applies, so that new contributions do not wait long.
 
 A retraction rescores the vectors that its bank rows covered, so its cost grows with the history.
-A version first tries to apply all. If that takes too long, those beyond its budget stay in the
-tail, and their vectors in the certified input.
+A version first tries to apply all. If that delays other entries too long, those beyond its budget
+stay in the tail, and their vectors in the certified input. One that exceeds the budget by itself
+is applied in parts, each of which the version records as a withdrawal.
 """
 
 from __future__ import annotations
@@ -14,16 +15,17 @@ from dataclasses import dataclass
 
 from refbank.banks.contributions import ContributionTable
 from refbank.banks.history import History
-from refbank.protocol.ledger import Retraction
+from refbank.protocol.ledger import Retraction, Withdrawal
+from refbank.server.admission.backlog_limits import REMOVAL_SECONDS
 
 # In vectors to read and score. journal/bounded-retractions.md has the measurements.
 INITIAL_BUDGET = 500_000
 _MIN_BUDGET = INITIAL_BUDGET // 8
-_TARGET_SECONDS = 90.0  # An upload waits for at most the rest of one such merge, and its own.
-# For the attempt to apply all. With the budget's merge and the longest upload, it is below 900 s.
-UNBOUNDED_MERGE_SECONDS = 150.0
-# Tests lower it, so that short histories have deferred retractions too.
-UNBOUNDED_MERGE_SECONDS_VARIABLE = "REFBANK_UNBOUNDED_MERGE_SECONDS"
+_INTERRUPTED_BUDGET_DIVISOR = 4
+_NEGLIGIBLE_BUDGET_FRACTION = 1 / 8
+
+# Given a retraction and the largest cost, returns its next part (None for all the rest) and cost.
+SplitRetraction = Callable[[Retraction, int], Awaitable[tuple[Withdrawal | None, int]]]
 
 
 @dataclass
@@ -35,16 +37,28 @@ class RetractionBudget:
     single_count: int = 0  # the part of `spent_count` that single retractions have spent
     deferred: tuple[Retraction, ...] = ()
     request_times: tuple[float, ...] = ()  # each retraction's; those of one request are equal
+    parts: tuple[Withdrawal, ...] = ()  # of `deferred`, which the last selection applies
+    is_interrupted: bool = False  # The version applies only negligible removals from now on.
 
     @property
     def deferred_count(self) -> int:
         return len(self.deferred)
 
+    def is_negligible(self, cost: int) -> bool:
+        """Return whether removals of this cost need no merge of their own."""
+        return cost < _NEGLIGIBLE_BUDGET_FRACTION * self.limit
+
+    def record_interruption(self) -> None:
+        """The estimate was far too low, so the next version gets less."""
+        if not self.is_interrupted and self.limit > _MIN_BUDGET:
+            self.limit = max(self.limit // _INTERRUPTED_BUDGET_DIVISOR, _MIN_BUDGET)
+        self.is_interrupted = True
+
     def compute_next_limit(self, merge_seconds: float) -> int:
         """Follow the speed of this data on these nodes. A small retraction does not show it."""
-        if 4 * self.spent_count < self.limit:
+        if self.is_interrupted or 4 * self.spent_count < self.limit:
             return self.limit
-        affordable_count = self.spent_count * _TARGET_SECONDS / max(merge_seconds, 1e-3)
+        affordable_count = self.spent_count * REMOVAL_SECONDS / max(merge_seconds, 1e-3)
         return max(int(min(affordable_count, 2 * self.limit)), _MIN_BUDGET)
 
     async def select_retractions(
@@ -54,16 +68,17 @@ class RetractionBudget:
         vector_count: int,
         estimate_costs: Callable[[ContributionTable], Awaitable[Sequence[int]]],
         priorities: Mapping[str, int] | None = None,
+        split_retraction: SplitRetraction | None = None,
     ) -> list[Retraction]:
         """Return those of the new and the deferred retractions to apply now.
 
         Single ones come first, and have a budget of their own, so that they overtake a large
         selection. They are those in `priorities`, and those with a `retracted_at` of their own.
-        The first of a budget is applied whatever its cost, as is that of an unpublished
-        contribution. `vector_count` is that of the version's base.
+        The first of a budget is split if it exceeds it. That of an unpublished contribution is
+        always applied. `vector_count` is that of the version's base.
         """
         self.request_times += tuple(item.retracted_at for item in retractions)
-        retractions, self.deferred = [*self.deferred, *retractions], ()
+        retractions, self.deferred, self.parts = [*self.deferred, *retractions], (), ()
         request_sizes = Counter(self.request_times)
         ranks: dict[str, float] = dict(priorities or {}) | {
             r.contribution_id: math.inf for r in retractions if request_sizes[r.retracted_at] == 1
@@ -82,10 +97,21 @@ class RetractionBudget:
         for position, ((item, _), cost) in enumerate(zip(pending, costs, strict=True)):
             is_single = item.contribution_id in ranks
             spent_count = self.single_count if is_single else self.spent_count
-            if spent_count and spent_count + cost > self.limit:
-                self.deferred = tuple(item for item, _ in pending[position:])
+            total = spent_count + cost
+            if self.is_interrupted:
+                is_affordable = is_single and self.is_negligible(total)
+            else:
+                is_affordable = spent_count == 0 or total <= self.limit
+            if not is_affordable:
+                self.deferred += tuple(item for item, _ in pending[position:])
                 break
-            selected.append(item)
-            self.spent_count += cost
-            self.single_count += cost * is_single
+            part, applied_cost = None, cost
+            if cost > self.limit and split_retraction is not None:
+                part, applied_cost = await split_retraction(item, self.limit)
+            if part is None:
+                selected.append(item)
+            else:
+                self.parts, self.deferred = (*self.parts, part), (*self.deferred, item)
+            self.spent_count += applied_cost
+            self.single_count += applied_cost * is_single
         return selected

@@ -21,6 +21,7 @@ from refbank.server.merging.publication import MergeServices, Publication
 
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
+_LOAD_STEP_SECONDS = 120.0  # A smaller difference does not justify loading a bank on another node.
 
 
 class MergeScheduler:
@@ -46,11 +47,11 @@ class MergeScheduler:
     def find_other_merger(self, name: str) -> Member | None:
         if (work := self._backlog.pending.get(name)) is None or work.lease is None:
             return None
-        node_id = work.lease.value.decode().partition("/")[0]
+        node_id = work.merger_id
         group = self._catalog.list_group(self._catalog.part_types[name].group)
         return next((m for m in group if m.node_id == node_id and m != self._peers.member), None)
 
-    def _should_start(self, name: str, work: PendingWork) -> bool:
+    def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:
         part_type = self._catalog.part_types.get(name)
         if (
             part_type is None
@@ -60,9 +61,12 @@ class MergeScheduler:
             return False
         group = self._catalog.list_group(part_type.group)
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
+        ranked_ids = [m.node_id for m in rank_members(self._peers.list_writable(group), name)]
+        # Admission assumes that long merges are spread over the nodes.
+        ranked_ids.sort(key=lambda node_id: loads.get(node_id, 0.0) // _LOAD_STEP_SECONDS)
         view = LeaseView(
             node_id=self._peers.member.node_id,
-            candidate_ids=[m.node_id for m in rank_members(self._peers.list_writable(group), name)],
+            candidate_ids=ranked_ids,
             group_size=len(group),
             has_free_worker=not self._services.workers.is_full,
             retry_at=work.retry_at,
@@ -76,9 +80,10 @@ class MergeScheduler:
     async def start_merges(self) -> None:
         await self._backlog.poll_backlog()
         pending = sorted(self._backlog.pending.items(), key=lambda item: item[1].first_seen_at)
+        loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
         for name, work in pending:
             key = f"merge of {name}"
-            if key not in self._merges.tasks and self._should_start(name, work):
+            if key not in self._merges.tasks and self._should_start(name, work, loads):
                 self._merges.start_task(key, functools.partial(self._run_merge, name, work))
                 break  # One for each poll, so that idle nodes get their share of a burst.
 

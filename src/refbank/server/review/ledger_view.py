@@ -62,7 +62,9 @@ class LedgerView:
             archive.store.blobs, table, archive.part_type.dimension, extension=self.added
         )
         self._retracted_keys = np.array(list(map(compute_id_key, tail.retracted_ids)), "S16")
-        self.withdrawn_ids = history.list_withdrawn_ids(history.retracted_version)
+        self.withdrawn_ids = history.list_withdrawn_ids(
+            history.retracted_version, requested_only=True
+        )
         contribution_ids = [item.contribution_id for item in tail.withdrawals]
         owners = history.find_draft_indices(contribution_ids, len(table), self.added)
         for owner, item in zip(owners, tail.withdrawals, strict=True):

@@ -80,14 +80,15 @@ def check_listings(history: PartTypeHistory) -> Iterator[Violation]:
                 new is None
                 or (new.digest, new.first_vector_id) != (old.digest, old.first_vector_id)
                 or (old.is_retracted and not new.is_retracted)
-                or not set(old.withdrawn_ids) <= set(new.withdrawn_ids)
+                or not (new.is_retracted or set(old.withdrawn_ids) <= set(new.withdrawn_ids))
             ):
                 yield Violation("P1", f"version={version} replaced the entry {old} with {new}")
         for entry in entries:
             if entry.is_retracted and entry.contribution_id not in requested_ids:
                 yield Violation("P1", f"version={version} retracts {entry} without a request")
             rows = {vector_id - entry.first_vector_id for vector_id in entry.withdrawn_ids}
-            if not rows <= requested_rows[entry.contribution_id]:
+            is_retracting = entry.contribution_id in requested_ids and not entry.is_retracted
+            if not (is_retracting or rows <= requested_rows[entry.contribution_id]):
                 yield Violation("P1", f"version={version} withdraws {entry} without a request")
         previous = snapshot
 

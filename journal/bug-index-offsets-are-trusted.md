@@ -12,7 +12,12 @@ It derives the chunks from the leaves with the encoder's own function, and compa
 A wrong code or bound in a well-formed index shows only in a search for every row. A restore now runs
 that search, and uploads no shard of a version that fails it, so the cluster recomputes them.
 
-**What remains.** A node does not run it on an index that a storage node has built. It costs 25 to 90%
+Of 2,700 further bit flips in three indexes, 740 were refused, 1,918 changed no answer, 41 gave wrong
+ones, and one still crashed: only an infinite bound keeps the kernels from a box's unused lanes. The check
+now covers those lanes and the projection error. Of 928 indexes with extreme float values, none crashes
+any more, against 6 before. The search for every row exposed each index that answered wrongly.
+
+**What remains.** A node does not run that search on an index that a storage node has built. It costs 25 to 90%
 of a build, and guards against memory errors and malicious nodes, which no promise covers.
 
 **Cost.** Two passes over a shard's row IDs when it is opened. A restore loads and searches each

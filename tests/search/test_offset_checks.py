@@ -40,3 +40,11 @@ def test_an_index_with_a_short_array_is_refused(arrays):
     for name in "vectors", "codes", "boxes", "nibbles", "bases", "centers", "center_blocks":
         with pytest.raises(InvalidInputError, match="the stored search index has invalid"):
             ExactIndex.from_arrays(arrays | {name: arrays[name][:-1]})
+
+
+def test_an_index_whose_bounds_admit_an_absent_leaf_is_refused(arrays):
+    cells = arrays["cells"].copy()
+    cells.view(CELL.record_dtype)["projection_error"] = 1e37
+    for changed in {"cells": cells}, {"boxes": np.nan_to_num(arrays["boxes"], posinf=0)}:
+        with pytest.raises(InvalidInputError, match="the stored search index has invalid"):
+            ExactIndex.from_arrays(arrays | changed)

@@ -10,6 +10,8 @@ from numpy.typing import DTypeLike, NDArray
 from refbank.errors import InvalidInputError
 from refbank.search.cpu.format.centers import HEADER_BYTES, CenterCodes
 from refbank.search.cpu.format.layout import (
+    BOX_AXES,
+    BOX_BLOCK_SIZE,
     BOX_LANES,
     LEAF_ROWS,
     PANEL_AXES,
@@ -73,6 +75,7 @@ def _check_partition(partition: Partition) -> None:
     cells, width = partition.cells, compute_width(partition.dimension)
     _check_array(partition.centers, np.float32, "centers", len(cells), width)
     _check_center_codes(partition.center_codes, len(cells))
+    _check_range(cells["projection_error"], 0, 1, "cells")  # An infinite reach admits any box.
     full_rank, start = count_blocks(partition.dimension, PANEL_AXES) * PANEL_AXES, 0
     for cell, rank in zip(cells.tolist(), cells["rank"].tolist(), strict=True):
         _check_condition(0 < rank <= full_rank and rank % PANEL_AXES == 0, "cells")
@@ -100,6 +103,18 @@ def _read_leaf_plan(segment: Segment, cell_count: int) -> LeafPlan:
     return LeafPlan(row_starts, cells, first_leaves)
 
 
+def _check_unused_boxes(segment: Segment, plan: LeafPlan) -> None:
+    """Only its infinite distance keeps a kernel from the absent leaf or group of an unused lane."""
+    chunks = segment.chunks[plan.cells[plan.first_leaves]]
+    first_blocks = chunks["box_start"] // BOX_BLOCK_SIZE
+    numbers = np.arange(len(chunks)) - chunks["group_start"]
+    lower_bounds = segment.boxes.reshape(-1, BOX_AXES, 2, BOX_LANES)[:, -1, 0]
+    lane_counts = np.bincount(first_blocks + numbers // BOX_LANES, minlength=len(lower_bounds))
+    leaf_blocks = first_blocks + count_blocks(chunks["group_count"], BOX_LANES) + numbers
+    lane_counts[leaf_blocks] = np.diff(plan.first_leaves, append=len(plan.cells))
+    _check_condition(lower_bounds[np.arange(BOX_LANES) >= lane_counts[:, None]] == np.inf, "boxes")
+
+
 def _check_segment(segment: Segment, partition: Partition) -> None:
     row_count, width = len(segment.row_ids), partition.width
     plan = _read_leaf_plan(segment, len(partition.cells))
@@ -109,6 +124,7 @@ def _check_segment(segment: Segment, partition: Partition) -> None:
     padding_masks = np.int64(-2) << (np.diff(plan.row_starts, append=row_count) - 1)
     _check_condition(segment.live_masks & padding_masks == 0, "live_masks")
     _check_array(segment.boxes, np.float32, "boxes", sizes["box_start"].sum())
+    _check_unused_boxes(segment, plan)
     _check_array(segment.codes, np.uint8, "codes", sizes["code_start"].sum())
     count = sizes["residual_start"].sum()
     _check_array(segment.residuals, RESIDUAL.record_dtype, "residuals", count)

@@ -9,4 +9,9 @@ no storage node answered, the node then scored a retracted defect at 0, for a re
 
 **Cost.** The node downloads its banks again.
 
+**A variant,** found by an independent tester of the operator's tools: a marked storage node still sent
+its old catalog to such a node, or to an empty one, which then scored from it. A stale node
+now gives no first catalog to a node without storage. It still sends changes, which can only
+make a catalog newer, and a recovery still reads its catalog.
+
 **Test.** `tests/deployment/test_stale_scoring_disk.py`.

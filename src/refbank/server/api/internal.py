@@ -7,6 +7,7 @@ import contextlib
 import time
 from typing import cast
 
+import msgspec
 from aiohttp import web
 
 from refbank.banks.contributions import may_hold_uploads
@@ -77,7 +78,14 @@ class InternalApi:
                 f"node {credential.subject} may not send the heartbeat of "
                 f"node_id={heartbeat.state.node_id!r:.80}"
             )
-        return create_json_response(self._node.peers.answer_heartbeat(heartbeat))
+        node = self._node
+        reply = node.peers.answer_heartbeat(heartbeat)
+        sender = node.catalog.members.get(heartbeat.state.node_id)
+        is_stale = node.rejoin is not None and node.rejoin.is_stale
+        # A node without storage would score from its first catalog, however old.
+        if is_stale and heartbeat.position == (0, 0) and not (sender and sender.group):
+            reply = msgspec.structs.replace(reply, catalog=None, catalog_age_seconds=None)
+        return create_json_response(reply)
 
     async def get_identity(self, _: web.Request) -> web.Response:
         return create_json_response(self._node.identity.create_report())

@@ -72,10 +72,13 @@ class MemberAnnouncer:
         is_voter = self._peers.member in catalog.list_voters()
         if not (is_voter and catalog.has_members_record and self._peers.has_completed_round):
             return
+        own = self._peers.get_state(self._peers.member)
+        is_current = own is not None and (own.admitted or own.can_score)
         members = [
             member
             for member in catalog.list_members()
             if member.node_id not in running_ids and self._may_lack_members(member)
+            if is_current or member.group is not None  # Others would score from a stale catalog.
         ]
         if request_count := min(len(members), _MAX_REQUEST_COUNT - len(running_ids)):
             message = msgspec.Raw(msgspec.json.encode(catalog.create_update((0, 0))))

@@ -113,7 +113,8 @@ class Rejoin:
 
     @property
     def is_stale(self) -> bool:
-        return self._exchange.staleness is not None
+        has_record = self._state_file.state.progress is not None or self.may_bootstrap
+        return self._exchange.staleness is not None or not has_record
 
     @property
     def is_admitted(self) -> bool:

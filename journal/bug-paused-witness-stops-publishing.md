@@ -12,6 +12,7 @@ runs, every merge failed on a missing blob, and the status listed only `orphaned
 | Only a catalog write reported `metadata_outdated`, and the merges failed before theirs. Voters also kept confirming a catalog that lacked the store's versions | The periodic confirmation compares the positions, reports the problem and confirms nothing |
 | Unlike a restarted node, B still counted as admitted, so its etcd member [was not replaced](bug-late-witness-blocks-etcd.md). With an equal term, Raft took the two logs for one, and members served different databases for up to 30 s. With a higher one, B won an election and could commit nothing | A names the voters that resumed with it. If they are a majority of B's own list, B stops its etcd, and A replaces it |
 | A made one attempt to remove both members. If B's higher term had caused an election, or B's first heartbeat had crashed A's etcd, C was left without a quorum | A starts etcd again, retries, and runs until another member answers after the removal, for at most 30 s |
+| Both histories ended at the same revision, so B kept its catalog, reported nothing, and its numbers were reused | At an equal position, the store's records replace a node's |
 
 **Failed attempt:** A replaced B's member without B's consent. That alone selects the case in which the
 first cause strikes, loses the race against B's election, and would let a fork remove a healthy voter.

@@ -40,3 +40,18 @@ async def test_catalog_is_not_confirmed_and_the_status_reports_it_without_a_writ
     with pytest.raises(UnavailableError, match="cluster recover"):
         await nodes[0].coordinator.confirm_catalog()
     assert [p.kind for p in nodes[0].coordinator.list_problems()] == ["metadata_outdated"]
+
+
+async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(nodes):
+    node, other = nodes[:2]
+    await publish_rows(node, 1)
+    first_head = (await node.read_record(keys.HEADS + "p")).value
+    await publish_rows(node, 2)
+    records = (await node.coordinator.transact(reads=[keys.CATALOG])).records
+    result = await other.coordinator.write_catalog({}, {keys.HEADS + "p": first_head})
+    node.catalog.apply_snapshot({k: Record(r.value, result.revision) for k, r in records.items()})
+    assert node.catalog.position == other.catalog.position
+    await node.coordinator.refresh_catalog()
+    await node.archive.reconcile_copies()
+    assert len(node.archive.orphans) == 1
+    assert (await publish_rows(other, 3)).version == 3

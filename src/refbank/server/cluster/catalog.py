@@ -300,7 +300,9 @@ class Catalog:
         snapshot = {key: record for key, record in records.items() if key.startswith(keys.CATALOG)}
         position = decode_position(snapshot)
         update = CatalogUpdate(position=position, after_revision=0, records=snapshot)
-        self.apply_update(update, prevails=position > self.position)
+        # After a rollback, the store may have reused this catalog's revision for other records.
+        is_reused = position == self.position and snapshot != self._records
+        self.apply_update(update, prevails=position > self.position or is_reused)
 
     def apply_update(self, update: CatalogUpdate | None, *, prevails: bool = False) -> None:
         """Adopt `update` without verifying it: it is from the store or from this node's disk.
@@ -310,7 +312,7 @@ class Catalog:
         if update is None:
             return
         has_diverged = self.diverges_from(update)
-        if not (prevails if has_diverged else update.position > self.position):
+        if not prevails and (has_diverged or update.position <= self.position):
             return
         identity = decode_identity(update.records)
         if identity and self.identity and identity.cluster_id != self.identity.cluster_id:

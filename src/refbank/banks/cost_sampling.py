@@ -56,6 +56,9 @@ class _Sample:
         """The leading `shuffled_rows` are in the sample, and must not find themselves there."""
         own_ids = np.arange(len(shuffled_rows)) + self.id_ranges[blob][0]
         own_ids[own_ids >= self.id_ranges[blob][1]] = -1
+        # The first search for a tiny row builds scaled indexes, which a merge amortizes.
+        smallest_row = shuffled_rows[[np.abs(shuffled_rows).max(axis=1).argmin()]]
+        search_indexes([self.bank_index, self.upload_index], smallest_row)
         started_at = time.thread_time()
         search_indexes([self.bank_index], shuffled_rows)
         search_indexes([self.upload_index], shuffled_rows, excluded_row_ids=own_ids)

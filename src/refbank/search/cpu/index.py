@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any, get_args
 
 import numpy as np
@@ -30,8 +31,16 @@ from refbank.search.cpu.format.subindex import (
     collect_rows,
     list_segments,
 )
+from refbank.search.cpu.indexing.strata import compute_norms
 from refbank.search.cpu.query.query import Search, prepare_homes
 from refbank.search.cpu.runtime.cancellation import Cancellation
+from refbank.search.cpu.scaling import (
+    MAX_TINY_PATCH_NORM,
+    SCALE,
+    ScaledSource,
+    has_tiny_rows,
+    scale_vectors,
+)
 from refbank.search.cpu.self_check import check_kernels
 from refbank.search.cpu.updates import Updater, build_subindexes
 from refbank.vectors import Distances, VectorIds, Vectors, convert_to_rows
@@ -61,6 +70,11 @@ class ExactIndex:
         self.residency = residency
         self.dimension = dimension
         self.row_count = sum(subindex.live_count for subindex in subindexes)
+        self._tiny_subindexes = list(filter(has_tiny_rows, subindexes))
+        # A scaled copy of the tiny rows. One that an update has passed on lacks the added rows.
+        self._scaled_index: ExactIndex | None = None
+        self._is_scaled_index_complete = False
+        self._scaling_lock = threading.Lock() if self._tiny_subindexes else None
 
     @classmethod
     def build(
@@ -184,7 +198,24 @@ class ExactIndex:
 
     def count_bytes(self, residency: Residency | None = None) -> int:
         """Return the memory that the index takes, or would take with `residency`."""
-        return sum(count_bytes(s, residency or self.residency) for s in self._subindexes)
+        subindexes = [*self._subindexes, *self._tiny_subindexes]  # with the scaled copy
+        return sum(count_bytes(s, residency or self.residency) for s in subindexes)
+
+    def _get_scaled_index(self, thread_count: int, cancellation: Cancellation) -> ExactIndex:
+        """Return an index with at least the tiny rows, scaled, and only live rows."""
+        assert self._scaling_lock is not None
+        with self._scaling_lock:
+            source = None if self.residency == "rows" else ScaledSource(self._require_source())
+            index = self._scaled_index or ExactIndex(self.dimension, [], source, self.residency)
+            if not self._is_scaled_index_complete:
+                tiny = ExactIndex(self.dimension, self._tiny_subindexes)
+                ids = np.setdiff1d(tiny.get_row_ids(), index.get_row_ids(), assume_unique=True)
+                rows = scale_vectors(tiny.get_vectors(ids)) if source is None else None
+                index = index.update(
+                    rows, ids, [], thread_count=thread_count, cancellation=cancellation
+                )
+                self._scaled_index, self._is_scaled_index_complete = index, True
+            return index
 
     def _require_source(self) -> RowSource:
         if self._source is None:
@@ -242,7 +273,8 @@ class ExactIndex:
             added_count = len(vectors)
         ids = _convert_new_ids(added_row_ids, added_count, "added_row_ids")
         check_kernels()
-        subindexes = self._remove_rows(_convert_ids(removed_row_ids, "removed_row_ids"))
+        removed_ids = _convert_ids(removed_row_ids, "removed_row_ids")
+        subindexes = self._remove_rows(removed_ids)
         for segment in list_segments(subindexes):
             if len(present_ids := ids[segment.find_rows(ids)[0]]):
                 raise InvalidInputError(
@@ -250,7 +282,14 @@ class ExactIndex:
                 )
 
         index = ExactIndex(self.dimension, subindexes, self._source, self.residency)
-        return index._add_rows(vectors, ids, thread_count, cancellation or Cancellation())
+        index = index._add_rows(vectors, ids, thread_count, cancellation or Cancellation())
+        if (scaled := self._scaled_index) is not None and index._tiny_subindexes:
+            removed_ids = np.intersect1d(removed_ids, scaled.get_row_ids())
+            no_rows = np.empty((0, self.dimension), np.float32)
+            index._scaled_index = scaled.update(
+                no_rows, [], removed_ids, thread_count=thread_count, cancellation=cancellation
+            )
+        return index
 
     def _add_rows(
         self,
@@ -323,6 +362,90 @@ def _require_found(row_ids: VectorIds, is_found: NDArray[np.bool_], name: str) -
         )
 
 
+@dataclass
+class _SearchRequest:
+    """The validated arguments of `search_indexes`."""
+
+    patches: Vectors
+    upper_bounds: Distances | None
+    excluded_row_ids: VectorIds | None
+    sufficient_distance: float
+    thread_count: int
+    cancellation: Cancellation
+
+    def search_indexes(
+        self, indexes: Sequence[ExactIndex], top_count: int | None = None
+    ) -> tuple[Distances, VectorIds]:
+        subindexes = [subindex for index in indexes for subindex in index._subindexes]
+        tiny_indexes = [index for index in indexes if index._tiny_subindexes]
+        is_tiny = compute_norms(self.patches) < MAX_TINY_PATCH_NORM if tiny_indexes else None
+        if is_tiny is None or not is_tiny.any():
+            return self._search_subindexes(subindexes, top_count)
+        distances, row_ids = np.empty(len(is_tiny)), np.empty(len(is_tiny), np.int64)
+        distances[is_tiny], row_ids[is_tiny] = self._select_patches(is_tiny)._search_scaled(
+            tiny_indexes, [subindex for subindex in subindexes if not has_tiny_rows(subindex)]
+        )
+        if not is_tiny.all():
+            others = self._select_patches(~is_tiny)
+            distances[~is_tiny], row_ids[~is_tiny] = others._search_subindexes(subindexes)
+        return distances, row_ids
+
+    def _select_patches(self, mask: NDArray[np.bool_]) -> _SearchRequest:
+        bounds, excluded_ids = self.upper_bounds, self.excluded_row_ids
+        return replace(
+            self,
+            patches=self.patches[mask],
+            upper_bounds=None if bounds is None else np.asarray(bounds, np.float64)[mask],
+            excluded_row_ids=None if excluded_ids is None else np.asarray(excluded_ids)[mask],
+        )
+
+    def _search_scaled(
+        self, tiny_indexes: Sequence[ExactIndex], other_subindexes: Sequence[Subindex]
+    ) -> tuple[Distances, VectorIds]:
+        with np.errstate(over="ignore"):
+            scaled = replace(
+                self,
+                patches=scale_vectors(self.patches),
+                upper_bounds=None if self.upper_bounds is None else self.upper_bounds * SCALE,
+                sufficient_distance=float(self.sufficient_distance) * SCALE,
+            )
+        distances, row_ids = scaled.search_indexes(
+            [
+                index._get_scaled_index(self.thread_count, self.cancellation)
+                for index in tiny_indexes
+            ]
+        )
+        distances /= SCALE
+        bounds = (
+            distances if self.upper_bounds is None else np.minimum(distances, self.upper_bounds)
+        )
+        others, other_ids = replace(self, upper_bounds=bounds)._search_subindexes(other_subindexes)
+        is_nearer = (others < distances) | ((others == distances) & (other_ids < row_ids))
+        return np.where(is_nearer, others, distances), np.where(is_nearer, other_ids, row_ids)
+
+    def _search_subindexes(
+        self, subindexes: Sequence[Subindex], top_count: int | None = None
+    ) -> tuple[Distances, VectorIds]:
+        count = len(self.patches)
+        if not subindexes:
+            return np.full(count, np.inf), np.full(count, -1)
+        check_kernels()
+        search = Search(get_scopes(subindexes), self.patches, self.thread_count, self.cancellation)
+        if self.upper_bounds is not None:
+            search.queries["distance"] = self.upper_bounds
+        if self.excluded_row_ids is not None:
+            excluded_ids = np.c_[self.excluded_row_ids]
+            search.queries["excluded_row_id"] = excluded_ids.max(axis=1)
+            search.queries["smaller_excluded_row_id"] = excluded_ids.min(axis=1)
+        if self.sufficient_distance > 0:
+            search.find_beyond(self.sufficient_distance)
+        elif top_count is not None and top_count < count:
+            search.find_farthest(top_count)
+        else:
+            search.find_nearest()
+        return search.get_results()
+
+
 def search_indexes(
     indexes: Sequence[ExactIndex],
     patches: Vectors,
@@ -358,26 +481,15 @@ def search_indexes(
         if values is not None and np.shape(values) not in shapes:
             expected = " or ".join(map(str, shapes))
             raise InvalidInputError(f"{name} has shape {np.shape(values)}; expected {expected}")
-    if subindexes := [subindex for index in indexes for subindex in index._subindexes]:
-        check_kernels()
-        search = Search(
-            get_scopes(subindexes), patches, thread_count, cancellation or Cancellation()
-        )
-        if upper_bounds is not None:
-            search.queries["distance"] = upper_bounds
-        if excluded_row_ids is not None:
-            excluded_ids = np.c_[excluded_row_ids]
-            search.queries["excluded_row_id"] = excluded_ids.max(axis=1)
-            search.queries["smaller_excluded_row_id"] = excluded_ids.min(axis=1)
-        if sufficient_distance > 0:
-            search.find_beyond(sufficient_distance)
-        elif top_count is not None and top_count < count:
-            search.find_farthest(top_count)
-        else:
-            search.find_nearest()
-        distances, row_ids = search.get_results()
-    else:
-        distances, row_ids = np.full(count, np.inf), np.full(count, -1)
+    request = _SearchRequest(
+        patches,
+        upper_bounds,
+        excluded_row_ids,
+        sufficient_distance,
+        thread_count,
+        cancellation or Cancellation(),
+    )
+    distances, row_ids = request.search_indexes(indexes, top_count)
     if top_count is not None:
         dropped = np.argsort(-distances, kind="stable")[top_count:]
         distances[dropped], row_ids[dropped] = np.nan, -1
@@ -397,6 +509,10 @@ def prepare_indexes(
         for scope in get_scopes(subindexes):
             prepare_homes(scope, thread_count, cancellation)
             scope.get_samples(cancellation)
+        scaled = [
+            i._get_scaled_index(thread_count, cancellation) for i in indexes if i._tiny_subindexes
+        ]
+        prepare_indexes(scaled, thread_count=thread_count, cancellation=cancellation)
 
 
 def compile_kernels() -> None:

@@ -21,5 +21,12 @@ reading in pages, which adds round trips to every transaction on every release.
 **Cost.** On 3.4.16, after one oversized response and until the node restarts, one more local request
 for each key or prefix that a transaction finds.
 
-**Tests.** The last two of `tests/metadata/test_store_contract.py`, and
+**Their total had no limit.** With etcd and failing merges on a busy machine, a withdrawal of 100,000
+rows took 0.2 s at first, and up to 9 s with 6M to 8M rows pending. Publishing still resumed afterwards,
+but the time of each read of the tail grows without a bound. A part type now has at most 8 MiB of
+unpublished withdrawals, about a million rows, and as much for held uploads. Beyond that a request gets
+the retryable `OverloadedError`. Requests of up to 4,096 rows have twice the room. The approval of a held
+upload is not refused for this limit.
+
+**Tests.** `tests/server/test_withdrawal_limits.py`. The last two of `tests/metadata/test_store_contract.py`, and
 `test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler`.

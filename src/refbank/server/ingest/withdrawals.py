@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import msgspec
 
 from refbank.banks.origins import read_origins
-from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.ledger import Contribution, ContributionRecord, PendingRemovals, Withdrawal
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
@@ -34,6 +34,10 @@ from refbank.storage.metadata import TransactionResult
 
 # The search for a batch starts this long before its approval, in case the station's clock jumped.
 _CLOCK_MARGIN_SECONDS = 7 * 86_400.0
+# Of a part type's unpublished withdrawals, and again of those that await reviews. Every read of the
+# tail has them all. Small requests get twice the room, so that large ones cannot block them.
+MAX_PENDING_BYTES = 8 * 2**20
+_MAX_SMALL_ROW_COUNT = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +49,7 @@ class _Plan:
         self.appended: list[Withdrawal] = []
         self.recorded: list[Withdrawal] = []  # by an earlier call, which may have crashed
         self.deferred: dict[str, bytes] = {}
+        self.deferred_row_count = 0
         self.station_ids: set[str] = set()  # whose rows it withdraws
         self.result = WithdrawalResult(contribution_ids=[], held_ids=[])
 
@@ -205,6 +210,7 @@ class Withdrawals:
                     "reject it instead"
                 )
             plan.deferred[key] = msgspec.json.encode(deferred)
+            plan.deferred_row_count += len(item.row_indices)
         plan.result.held_ids.append(contribution_id)
 
     async def withdraw_rows(
@@ -229,6 +235,7 @@ class Withdrawals:
                     f"the request withdraws over {MAX_WITHDRAWN_ROW_COUNT} rows, which is the "
                     "limit; retract the contributions instead"
                 )
+            self._check_pending_size(snapshot, plan)
             if await self._write_plan(snapshot, plan):
                 if entries := [*plan.appended, *plan.recorded]:
                     await self._archive.replicate_entries(entries)
@@ -238,6 +245,20 @@ class Withdrawals:
             for station_id in plan.station_ids:
                 await uploads.record_withdrawn_approval(station_id, request.approval)
         return plan.result
+
+    def _check_pending_size(self, snapshot: TransactionResult, plan: _Plan) -> None:
+        name, appended_count = self._name, sum(len(item.row_indices) for item in plan.appended)
+        for row_count, prefix, event in (
+            (appended_count, keys.format_withdrawal_prefix(name), "version"),
+            (plan.deferred_row_count, keys.format_deferred_withdrawals_key(name, ""), "review"),
+        ):
+            size = sum(len(r.value) for k, r in snapshot.records.items() if k.startswith(prefix))
+            limit = MAX_PENDING_BYTES * (1 if row_count > _MAX_SMALL_ROW_COUNT else 2)
+            if row_count and size > limit:
+                raise OverloadedError(
+                    f"part_type={name!r} has {size} bytes of withdrawals that await a {event} "
+                    f"(limit {limit}); retry after it, or retract or reject whole contributions"
+                )
 
     def _list_prefixes(self) -> list[str]:
         return [

@@ -17,6 +17,7 @@ from refbank.storage.metadata import Record, TransactionResult
 
 LEASE_SECONDS = 7.0
 _RANK_DELAY_SECONDS = 2.0
+_MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
 
@@ -62,6 +63,7 @@ class LeaseView:
     lease: Record | None
     lease_changed_at: float  # when this node first saw the lease's revision, or its absence
     is_lease_known: bool = True  # False if another process of this node, or another node, took it
+    failure_count: int = 0  # of this node's merges of this version
 
 
 def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: float) -> float:
@@ -90,7 +92,10 @@ def should_take_lease(view: LeaseView, now: float) -> bool:
         )
     else:
         start_at = view.lease_changed_at + LEASE_SECONDS
-    return now >= start_at + _RANK_DELAY_SECONDS * view.candidate_ids.index(view.node_id)
+    rank = view.candidate_ids.index(view.node_id)
+    if view.group_size > 1:  # `retry_at` may pass while another node's merge fails too.
+        rank += view.group_size * min(view.failure_count, _MAX_COUNTED_FAILURE_COUNT)
+    return now >= start_at + _RANK_DELAY_SECONDS * rank
 
 
 def create_lease_transaction(part_type: str, token: bytes, replaced: Record | None) -> Transaction:

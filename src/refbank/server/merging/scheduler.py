@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import time
 
@@ -10,6 +11,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member
 from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
 from refbank.server.cluster.witness_wait import WitnessWait
@@ -18,6 +20,7 @@ from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
 from refbank.server.merging.leases import Lease
 from refbank.server.merging.publication import MergeServices, Publication
+from refbank.storage.blobs import MissingBlobError
 
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
@@ -70,6 +73,7 @@ class MergeScheduler:
             group_size=len(group),
             has_free_worker=not self._services.workers.is_full,
             retry_at=work.retry_at,
+            failure_count=work.failure_count,
             batch_end_at=compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at),
             lease=work.lease,
             lease_changed_at=work.lease_changed_at,
@@ -87,11 +91,22 @@ class MergeScheduler:
                 self._merges.start_task(key, functools.partial(self._run_merge, name, work))
                 break  # One for each poll, so that idle nodes get their share of a burst.
 
+    async def _fetch_inputs(self, archive: Archive, work: PendingWork) -> None:
+        """Without the lease, so that a node with a slow link does not hold up the others."""
+        with contextlib.suppress(MissingBlobError):  # The merge recomputes or reports it.
+            await archive.fetcher.fetch_blobs(work.tail.list_blobs())
+            if (head := self._catalog.heads.get(archive.name)) is not None:
+                manifest = await archive.read_manifest(head.digest)
+                await archive.fetcher.fetch_blobs(manifest.list_blobs())
+
     async def _run_merge(self, name: str, work: PendingWork) -> None:
-        archive = await self._archives.open_archive(name)
+        replaced, archive = work.lease, await self._archives.open_archive(name)
+        await self._fetch_inputs(archive, work)
+        if self._backlog.pending.get(name) is not work:  # Another node has published it.
+            return
         lease = Lease(archive.coordinator, name)
         self._lease_tokens[name] = lease.token
-        if not await lease.acquire(work.lease):
+        if not await lease.acquire(replaced):
             return
         trigger_failpoint("publish-after-lease")
         publication = Publication(self._services, archive, lease, self._backlog)
@@ -116,7 +131,7 @@ class MergeScheduler:
             self._services.space.release_space(name, "merge")
             await lease.release()
             if has_failed:
-                # The fault may be local. The delay grows until it leaves every other node a turn.
+                work.failure_count += 1  # The fault may be local, so the other nodes go first.
                 work.retry_seconds = min(
                     2 * work.retry_seconds or _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS
                 )

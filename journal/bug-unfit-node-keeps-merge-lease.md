@@ -1,0 +1,17 @@
+# Slow or failing nodes kept the merge lease from a healthy majority
+
+**Found by** an independent tester of the core. In both cases nothing was published for over 15 minutes.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| The preferred merger's link had 2 Mbit/s | It renewed the lease while it fetched the uploads | A node fetches the tail's and the head's blobs before it takes the lease. A node that has them takes it at its own turn |
+| Two of five nodes had too little disk space for the draft | Each one's backoff elapsed during the other's failing merge, and its rank then won | Each failure moves a node behind all nodes with fewer failures, up to 10 |
+
+**Rejected:** a deadline for a merge's transfers. With slow links everywhere, it would discard every draft.
+
+**Left:** a slow node that already has all inputs still replicates its draft over its link.
+
+**Cost.** One more check of the inputs' presence for each version. If every node fails, a retry waits
+2 s more for each node and failure.
+
+**Tests.** `tests/server/test_merge_scheduler.py`.

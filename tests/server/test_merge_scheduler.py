@@ -1,0 +1,68 @@
+"""A slow or failing node leaves the merge lease to the others."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from refbank.server.admission.backlog import PendingWork
+from refbank.server.cluster import keys
+from refbank.server.cluster.peers import rank_members
+from refbank.server.merging import scheduler
+from refbank.server.merging.publication import Publication
+
+
+async def create_scheduler(node):
+    tail = await node.archive.reconcile_copies()
+    work = PendingWork(0, tail=tail, first_seen_at=0.0, changed_at=0.0)
+    node.list_writable = node.list_admitted
+    merges = scheduler.MergeScheduler(
+        Mock(coordinator=node.coordinator, workers=SimpleNamespace(is_full=False)),
+        SimpleNamespace(open_archive=AsyncMock(return_value=node.archive)),
+        SimpleNamespace(pending={"p": work}),
+        SimpleNamespace(watch_merge_step=lambda step: step),
+        SimpleNamespace(may_publish=True),
+    )
+    return merges, work
+
+
+async def test_node_holds_no_lease_while_it_fetches_the_uploads(nodes):
+    await nodes[0].submit_rows(1)
+    merges, work = await create_scheduler(nodes[2])
+    is_fetching, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def fetch_slowly(_):
+        is_fetching.set()
+        await may_finish.wait()
+
+    nodes[2].archive.fetcher.fetch_blobs = fetch_slowly
+    merge = asyncio.create_task(merges._run_merge("p", work))
+    await is_fetching.wait()
+    assert await nodes[0].read_record(keys.LEASES + "p") is None
+    await nodes[0].take_lease()
+    work.lease = await nodes[0].read_record(keys.LEASES + "p")
+    may_finish.set()
+    await merge
+    assert await nodes[0].read_record(keys.LEASES + "p") == work.lease
+
+
+async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatch):
+    await nodes[0].submit_rows(1)
+    ranked = [nodes[int(m.node_id)] for m in rank_members([node.member for node in nodes], "p")]
+    schedulers = [await create_scheduler(node) for node in ranked]
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(scheduler, "time", clock)
+    monkeypatch.setattr(Publication, "publish_version", AsyncMock(side_effect=OSError("full")))
+    for merges, work in schedulers[:2]:
+        with pytest.raises(OSError, match="full"):
+            await merges._run_merge("p", work)
+
+    def find_start_time(merges, work):
+        work.lease_changed_at = clock.monotonic.return_value = 1000.0
+        while not merges._should_start("p", work, {}):
+            clock.monotonic.return_value += 1
+        return clock.monotonic()
+
+    first, second, healthy = (find_start_time(*item) for item in schedulers)
+    assert healthy < first < second

@@ -2,11 +2,13 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
+
 from refbank.protocol.credentials import issue_credential
 from refbank.protocol.messages import Member
 from refbank.server.api import internal
 from refbank.server.cluster import keys
-from refbank.server.cluster.administration import revoke_credential
+from refbank.server.cluster.administration import list_credentials, revoke_credential
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.storage.metadata import Record
@@ -40,3 +42,17 @@ def test_revocation_reaches_a_node_that_lacks_an_earlier_change(tmp_path):
 
     asyncio.run(revoke_after_unannounced_change())
     assert receiver.revoked_ids == {credential.credential_id}
+
+
+async def test_the_list_has_each_revocation_whose_record_is_missing_or_outdated():
+    credential = issue_credential("secret", "admin", "admin").credential
+    expected = [credential.credential_id, "0" * 16]
+    records = {keys.REVOCATIONS + credential_id: Record(b"true", 2) for credential_id in expected}
+    records[keys.CREDENTIALS + expected[0]] = Record(msgspec.json.encode(credential), 1)
+
+    async def transact(reads):
+        selected = {key: item for key, item in records.items() if key.startswith(tuple(reads))}
+        return SimpleNamespace(records=selected)
+
+    listed = await list_credentials(SimpleNamespace(transact=transact))
+    assert [item.credential_id for item in listed if item.revoked] == expected

@@ -26,15 +26,15 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
-from refbank.protocol.credentials import create_unlisted_credential
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
-from refbank.protocol.messages import Credential, Member
+from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster import keys
+from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head, decode_position
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
@@ -238,11 +238,6 @@ class _Recovery:
         self, old_records: Mapping[str, Record], lost_node_ids: Collection[str]
     ) -> dict[str, bytes]:
         """Keep the revocations of every catalog, and revoke the lost scoring-only nodes."""
-        listed = [
-            msgspec.json.decode(record.value, type=Credential)
-            for key, record in sorted(old_records.items(), key=lambda item: item[1].revision)
-            if key.startswith(keys.CREDENTIALS)
-        ]
         scorers = [
             derive_scorer_credential(self._keyring.public_key, member.node_id)
             for member in self._catalog.list_members()
@@ -250,13 +245,10 @@ class _Recovery:
             and member.node_id in lost_node_ids
             and not self._keyring.has_shared_signing_key
         ]
-        by_id = {credential.credential_id: credential for credential in listed + scorers}
         revoked_ids = self._revoked_ids | self._catalog.revoked_ids
         revoked_ids |= {credential.credential_id for credential in scorers}
-        for credential_id in sorted(revoked_ids):  # A backup has only the listed credentials.
-            credential = by_id.get(credential_id) or create_unlisted_credential(credential_id)
-            by_id[credential_id] = msgspec.structs.replace(credential, revoked=True)
-        values = {keys.CREDENTIALS + key: msgspec.json.encode(item) for key, item in by_id.items()}
+        listed = apply_revocations(decode_credentials(old_records) + scorers, revoked_ids)
+        values = {keys.CREDENTIALS + c.credential_id: msgspec.json.encode(c) for c in listed}
         return values | {keys.REVOCATIONS + key: b"true" for key in revoked_ids}
 
     def _create_catalog_values(

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Mapping
+
 import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
@@ -18,6 +20,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.keyring import Keyring, derive_scorer_credential
+from refbank.storage.metadata import Record
 
 
 async def create_credential(
@@ -58,10 +61,29 @@ async def restore_credential(coordinator: Coordinator, credential: Credential) -
     await coordinator.write_catalog({} if credential.revoked else {key: 0}, puts)
 
 
+def decode_credentials(records: Mapping[str, Record]) -> list[Credential]:
+    return [
+        msgspec.json.decode(record.value, type=Credential)
+        for key, record in sorted(records.items(), key=lambda item: item[1].revision)
+        if key.startswith(keys.CREDENTIALS)
+    ]
+
+
+def apply_revocations(listed: Iterable[Credential], revoked_ids: Iterable[str]) -> list[Credential]:
+    """Return `listed` with a revoked record for each ID. A backup has only such records."""
+    by_id = {credential.credential_id: credential for credential in listed}
+    for key in sorted(revoked_ids):
+        credential = by_id.get(key) or credentials.create_unlisted_credential(key)
+        by_id[key] = msgspec.structs.replace(credential, revoked=True)
+    return list(by_id.values())
+
+
 async def list_credentials(coordinator: Coordinator) -> list[Credential]:
-    records = (await coordinator.transact(reads=[keys.CREDENTIALS])).records.values()
-    ordered = sorted(records, key=lambda record: record.revision)
-    return [msgspec.json.decode(record.value, type=Credential) for record in ordered]
+    """A recovery by release 0.4.0 kept revocations without updating the credentials' records."""
+    records = (await coordinator.transact(reads=[keys.CREDENTIALS, keys.REVOCATIONS])).records
+    revoked_keys = (key for key in records if key.startswith(keys.REVOCATIONS))
+    revoked_ids = [key.removeprefix(keys.REVOCATIONS) for key in revoked_keys]
+    return apply_revocations(decode_credentials(records), revoked_ids)
 
 
 async def record_administrator(coordinator: Coordinator, caller: Credential) -> None:

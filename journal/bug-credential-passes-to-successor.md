@@ -4,12 +4,16 @@
 
 **Cause.** Tokens hold names, which are reused.
 
-**Fix.** The tombstone lists the credentials that were limited to the name, and nodes refuse those
-for that name. Their other part types stay usable, and `restore --undelete` returns the access.
+**Fix.** A token holds the generation of each of its names, 1 if it is from an earlier release. Nodes
+refuse it for a name once that generation is deleted, unless 0.4.0 deleted it. Its other part types stay usable, and `restore --undelete` returns the access.
 
-**Rejected or wrong.** Binding new tokens to IDs, which leaves issued tokens open and excludes part
+**Wrong first.** The tombstone listed the credentials that were limited to the name. An independent tester
+of the operator's tools showed that one whose record a recovery had lost still read the successor's rows.
+
+**Rejected.** Binding new tokens to IDs, which leaves issued tokens open and excludes part
 types that do not exist yet. Revoking at the deletion, which stops a station's other part types.
 
-**Cost.** 19 bytes of catalog for each such credential. Nodes of 0.4.0 ignore the list.
+**Cost.** One optional claim, and one more read to issue a limited token. Nodes of 0.4.0 ignore the rule.
+A token that one of them issues after a deletion by 0.5.0 is refused, and must be issued again.
 
 **Test.** `test_a_credential_ends_with_its_deleted_part_type`.

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import urllib.error
 import urllib.request
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,8 +12,14 @@ import pytest
 from refbank import Client, Station
 from refbank.client.heat_maps import write_heat_map
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
-from refbank.protocol.credentials import derive_scoring_token, read_claims
+from refbank.protocol.credentials import (
+    create_credential,
+    derive_scoring_token,
+    read_claims,
+    sign_token,
+)
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
+from refbank.protocol.part_type_ids import create_part_type_id, ends_access
 from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -42,8 +49,9 @@ def test_an_administrators_scoring_token_sends_no_report(shared_cluster, publish
     raised.value.close()
 
 
+@pytest.mark.parametrize("is_listed", [True, False])
 def test_a_credential_ends_with_its_deleted_part_type(
-    shared_cluster, admin_client, published_bank, empty_part_type, create_rows
+    shared_cluster, admin_client, published_bank, empty_part_type, create_rows, is_listed
 ):
     def create_client():
         names = [name, published_bank.name]
@@ -58,7 +66,10 @@ def test_a_credential_ends_with_its_deleted_part_type(
         client.score_patches(name, rows)
 
     name, rows = empty_part_type, create_rows(10, 0)
-    publish_rows(old_client := create_client())
+    unlisted = create_credential("station", "s1", [name, published_bank.name])
+    token = sign_token(shared_cluster.directory.keys.read_signing_key(), unlisted)
+    old_client = create_client() if is_listed else shared_cluster.create_client(token)
+    publish_rows(old_client)
     admin_client.delete_part_type(name)
     with pytest.raises(NotFoundError, match="deleted"):
         old_client.get_part_type(name, from_quorum=True)
@@ -73,6 +84,19 @@ def test_a_credential_ends_with_its_deleted_part_type(
         publish_rows(old_client)
     assert [part_type.name for part_type in old_client.list_part_types()] == [published_bank.name]
     assert old_client.score_patches(published_bank.name, rows).version == 1
+
+
+@pytest.mark.parametrize(
+    ("ends_credentials", "current_generation", "expected"),
+    [(True, 3, [1, 2]), (True, 1, [2]), (False, 3, [])],
+    ids=["successor", "undeleted predecessor", "deletion by release 0.4.0"],
+)
+def test_generations_whose_access_a_deletion_ends(ends_credentials, current_generation, expected):
+    tombstone = SimpleNamespace(
+        name="a", part_type_id=create_part_type_id("a", 2), ends_credentials=ends_credentials
+    )
+    current = SimpleNamespace(name="a", part_type_id=create_part_type_id("a", current_generation))
+    assert [issued for issued in (1, 2, 3) if ends_access(tombstone, issued, current)] == expected
 
 
 def test_a_plants_node_gets_only_a_stations_scoring_token(tmp_path, create_rows):

@@ -41,6 +41,7 @@ class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     proof_digest: str
     part_types: tuple[str, ...] | None = None
     may_replicate: bool = False
+    generations: tuple[int, ...] = ()
     holder_key: str | None = None  # of a node's token; see node_tokens.py
     scoring_url_digests: tuple[str, ...] = ()  # of endpoints that get only the scoring token
 
@@ -141,6 +142,7 @@ def sign_token(
         scoring_url_digests=tuple(map(_compute_url_digest, scoring_urls)),
         part_types=credential.part_types,
         may_replicate=credential.may_replicate,
+        generations=credential.generations,
     )
     encoded = base64.urlsafe_b64encode(msgspec.json.encode(claims)).decode().rstrip("=")
     signed = f"{_format_prefix(_FORMAT, credential)}~{encoded}"
@@ -182,6 +184,7 @@ def _parse_token(token: str) -> tuple[Credential, Claims | None]:
             encoded = base64.urlsafe_b64decode(rest.partition(".")[0] + "==")
             claims = msgspec.json.decode(encoded, type=Claims)
             fields |= {"part_types": claims.part_types, "may_replicate": claims.may_replicate}
+            fields["generations"] = claims.generations
         return msgspec.convert(fields | {"credential_id": credential_id}, Credential), claims
     except (ValueError, RecursionError, msgspec.MsgspecError) as error:
         raise AuthenticationError(INVALID_TOKEN_MESSAGE) from error

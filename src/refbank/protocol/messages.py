@@ -80,7 +80,8 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     next_version: int  # the lowest number that the name's next part type may use
     deleted_at: float
     deleted_by: str
-    credential_ids: tuple[str, ...] = ()  # limited to the name; they reach no later part type of it
+    # Credentials that were limited to the name reach no later part type of it. False before 0.5.0.
+    ends_credentials: bool = False
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -155,6 +156,8 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
     revoked: bool = False
     part_types: tuple[str, ...] | None = None  # the only ones that it may use; None: all
     may_replicate: bool = False  # it may hold replicas of their banks, as any administrator may
+    # For each of `part_types`, the generation of that name at its issue. Empty if all were 1.
+    generations: tuple[int, ...] = ()
 
 
 class IssuedCredential(msgspec.Struct, frozen=True, kw_only=True):

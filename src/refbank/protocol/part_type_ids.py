@@ -9,9 +9,10 @@ from __future__ import annotations
 
 import re
 import secrets
+from collections.abc import Iterable
 
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
-from refbank.protocol.messages import PartType
+from refbank.protocol.messages import PartType, Tombstone
 
 _SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-[0-9a-f]{8}")
 
@@ -34,6 +35,23 @@ def parse_generation(name: str, part_type_id: str) -> int:
             f"part_type_id={part_type_id!r:.100} is not an ID of part_type={name!r}"
         )
     return int(match[1])
+
+
+def compute_current_generation(tombstones: Iterable[Tombstone]) -> int:
+    """`tombstones` are those of one name."""
+    return 1 + max((parse_generation(t.name, t.part_type_id) for t in tombstones), default=0)
+
+
+def ends_access(tombstone: Tombstone, issued_generation: int, current: PartType | None) -> bool:
+    """Return whether the deletion keeps a credential from the name's `current` part type.
+
+    After `restore --undelete`, that can be an earlier one than the tombstone's.
+    """
+    generation = parse_generation(tombstone.name, tombstone.part_type_id)
+    is_undeleted = current is not None and is_later_id(current, tombstone.part_type_id)
+    return tombstone.ends_credentials and (
+        issued_generation == generation or (issued_generation < generation and not is_undeleted)
+    )
 
 
 def encode_part_type_id(name: str, part_type_id: str) -> str | None:

@@ -16,11 +16,24 @@ from refbank.protocol.messages import (
     IssuedCredential,
     Member,
 )
+from refbank.protocol.part_type_ids import compute_current_generation, parse_generation
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import Catalog, decode_part_type, decode_tombstones
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
+
+
+async def _read_generations(coordinator: Coordinator, names: tuple[str, ...]) -> tuple[int, ...]:
+    """Return the generation of each name's part type, or of its next one."""
+    records = (await coordinator.transact(reads=[keys.PART_TYPES, keys.TOMBSTONES])).records
+    generations = tuple(
+        parse_generation(name, part_type.part_type_id)
+        if (part_type := decode_part_type(records, name))
+        else compute_current_generation(decode_tombstones(records, name))
+        for name in names
+    )
+    return generations if max(generations) > 1 else ()
 
 
 async def create_credential(
@@ -34,6 +47,9 @@ async def create_credential(
     credential = credentials.create_credential(
         request.role, request.subject, request.part_types, request.may_replicate
     )
+    if credential.part_types:
+        generations = await _read_generations(coordinator, credential.part_types)
+        credential = msgspec.structs.replace(credential, generations=generations)
     members = coordinator.catalog.list_members() if request.role == "station" else []
     token = keyring.issue_token(credential, credentials.list_scoring_urls(members, site))
     issued = IssuedCredential(credential=credential, token=token)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -15,6 +16,7 @@ from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
+from refbank.protocol.part_type_ids import ends_access
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.cluster.member_history import (
@@ -134,7 +136,7 @@ class Catalog:
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
         self.tombstones: dict[str, Tombstone] = {}  # by part type ID
-        self.tombstones_by_access: dict[tuple[str, str], Tombstone] = {}  # by (credential ID, name)
+        self._tombstones_by_name: dict[str, list[Tombstone]] = {}
         self.feature_level = 0
         self._removal_listeners: list[Callable[[str], object]] = []
         self.heads: dict[str, Head] = {}
@@ -181,13 +183,24 @@ class Catalog:
     def list_group(self, group: str | None) -> list[Member]:
         return [m for m in self.members.values() if group is not None and m.group == group]
 
+    def find_ending_tombstone(self, credential: Credential, name: str) -> Tombstone | None:
+        """Return the deletion that has ended the access of a credential limited to `name`."""
+        if credential.part_types is None or not (tombstones := self._tombstones_by_name.get(name)):
+            return None
+        generations = dict(zip(credential.part_types, credential.generations, strict=False))
+        generation, current = generations.get(name, 1), self.part_types.get(name)
+        return next((item for item in tombstones if ends_access(item, generation, current)), None)
+
     def limit_credential(self, credential: Credential) -> Credential:
         """Return `credential` without the part types that were deleted after it was issued."""
-        if credential.part_types is None or not self.tombstones_by_access:
+        if credential.part_types is None or not self.tombstones:
             return credential
-        key, ended = credential.credential_id, self.tombstones_by_access
-        names = tuple(name for name in credential.part_types if (key, name) not in ended)
-        return msgspec.structs.replace(credential, part_types=names)
+        is_kept = [not self.find_ending_tombstone(credential, n) for n in credential.part_types]
+        return msgspec.structs.replace(
+            credential,
+            part_types=tuple(itertools.compress(credential.part_types, is_kept)),
+            generations=tuple(itertools.compress(credential.generations, is_kept)),
+        )
 
     def create_update(self, known: Position) -> CatalogUpdate | None:
         """Return what a node at position `known` lacks."""
@@ -332,15 +345,9 @@ class Catalog:
             self.node_ids_by_url = {m.url: m.node_id for m in (*removed, *members)}
         self.identity = decode_identity(self._records)
         previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)
-        tombstones = self._decode_prefix(keys.TOMBSTONES, list[Tombstone]).values()
-        previous_tombstones = self.tombstones
+        self._tombstones_by_name = self._decode_prefix(keys.TOMBSTONES, list[Tombstone])
+        tombstones = self._tombstones_by_name.values()
         self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
-        if self.tombstones != previous_tombstones:
-            self.tombstones_by_access = {
-                (key, item.name): item
-                for item in self.tombstones.values()
-                for key in item.credential_ids
-            }
         level = self._records.get(keys.FEATURE_LEVEL)
         self.feature_level = int(level.value) if level else 0
         previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)

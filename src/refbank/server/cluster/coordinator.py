@@ -185,7 +185,7 @@ class Coordinator:
     def check_part_type_access(self, credential: Credential, name: str) -> None:
         """Also refuse a credential that was issued for a deleted part type of that name."""
         check_part_type_access(credential, name)
-        if tombstone := self.catalog.tombstones_by_access.get((credential.credential_id, name)):
+        if tombstone := self.catalog.find_ending_tombstone(credential, name):
             if name not in self.catalog.part_types:
                 raise create_deletion_error(tombstone)
             raise AuthenticationError(

@@ -15,9 +15,12 @@ from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.layout_rules import check_new_name, choose_group
 from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
-from refbank.protocol.part_type_ids import create_part_type_id, parse_generation
+from refbank.protocol.part_type_ids import (
+    compute_current_generation,
+    create_part_type_id,
+    parse_generation,
+)
 from refbank.server.cluster import keys
-from refbank.server.cluster.administration import list_credentials
 from refbank.server.cluster.catalog import (
     Catalog,
     decode_head,
@@ -66,7 +69,7 @@ def _select_identity(
         raise ConflictError(
             f"part_type_id={restored_id!r} was deleted from this cluster; restore it into a new one"
         )
-    generation = 1 + max((parse_generation(name, t.part_type_id) for t in tombstones), default=0)
+    generation = compute_current_generation(tombstones)
     return {
         "part_type_id": restored_id or create_part_type_id(name, generation),
         "first_version": max((tombstone.next_version for tombstone in tombstones), default=1),
@@ -222,12 +225,6 @@ async def delete_part_type(
                 f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
                 "recover` first"
             )
-        ended_ids = {key for item in tombstones for key in item.credential_ids}
-        limited_ids = {
-            credential.credential_id
-            for credential in await list_credentials(coordinator)
-            if name in (credential.part_types or ()) and not credential.revoked
-        }
         tombstone = Tombstone(
             name=name,
             part_type_id=part_type_id,
@@ -235,7 +232,7 @@ async def delete_part_type(
             next_version=head.next_version if head else part_type.first_version,
             deleted_at=time.time(),
             deleted_by=deleted_by,
-            credential_ids=tuple(sorted(limited_ids - ended_ids)),
+            ends_credentials=True,
         )
         result = await coordinator.write_catalog(
             {k: snapshot.get_revision(k) for k in checked_keys},

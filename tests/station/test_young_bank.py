@@ -128,20 +128,68 @@ def test_the_public_workloads_calibrate_once_defects_are_detected(
     assert outcomes.count("fail") >= 20
 
 
-@pytest.mark.xfail(strict=True, reason="overlapping kinds of patch leave no gap in the distances")
-def test_a_bank_of_one_overlapping_part_is_refused(line):
-    mixture = Mixture("overlapping", 0, 71)
-    line.client.create_part_type(line.part_type, dimension=DIMENSION, capacity=1_000_000)
-    line.publish_vectors(mixture.sample_image(0, 0))
-    with line.open_station() as station, pytest.raises(errors.InvalidInputError):
-        station.calibrate_threshold(mixture.sample_image(0, 1000 + index) for index in range(99))
+@pytest.mark.parametrize(
+    ("profile", "patch_count", "part_count"),
+    [
+        ("overlapping", 800, 99),
+        ("overlapping", 1600, 99),
+        ("diffuse", 2, 19),
+        ("clustered", 1, 19),
+        ("clustered", 100_000, 19),
+    ],
+)
+def test_a_young_bank_without_a_gap_is_refused(line, profile, patch_count, part_count):
+    check_refusal(line, Mixture(profile, 0, 71), patch_count, 1_000_000, part_count)
 
 
-@pytest.mark.xfail(strict=True, reason="the check needs a bank that covers most patches of a part")
-def test_a_bank_that_lacks_most_patches_of_every_part_is_refused(line):
+NARROW_GAP = pytest.mark.xfail(strict=True, reason="a coarse bank leaves too narrow a gap")
+
+
+@pytest.mark.parametrize("seed", [1, pytest.param(71, marks=NARROW_GAP)])
+def test_a_young_bank_that_a_small_capacity_has_filled_is_refused(line, seed):
+    check_refusal(line, Mixture("clustered", 0, seed), 48_000, 2000, 99)
+
+
+def check_refusal(line, mixture, patch_count, capacity, part_count):
+    line.client.create_part_type(line.part_type, dimension=DIMENSION, capacity=capacity)
+    line.publish_vectors(mixture.sample_patches(patch_count, 0, 0))
+    parts = [mixture.sample_image(0, 1000 + index) for index in range(part_count)]
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts, 1 / (part_count + 1), timeout_seconds=180)
+    line.client.delete_part_type(line.part_type)
+
+
+@pytest.mark.parametrize("covered_count", [0, 30])
+def test_a_bank_that_lacks_most_patches_of_every_part_is_refused(line, covered_count):
     product = Product(line, 30)
     parts = [product.sample_patches(np.arange(100) % 10) for _ in range(99)]
     for part in parts:
-        part[30:] *= -1
+        part[covered_count:] *= -1
     with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
         station.calibrate_threshold(parts)
+
+
+def test_a_bank_that_lacks_most_patches_is_refused_in_two_dimensions(line):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(500))
+    parts = [np.concatenate([line.sample_patches(30, i) for i in (0, 5, 10)]) for _ in range(19)]
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts, 0.05)
+
+
+@pytest.mark.parametrize("noise", [0, 0.003])
+@pytest.mark.parametrize(("distinct_count", "background_count"), [(1, 0), (5, 0), (99, 80)])
+def test_repeated_parts_and_uniform_backgrounds_calibrate(
+    line, noise, distinct_count, background_count
+):
+    rng = np.random.default_rng(0)
+    parts = rng.standard_t(4, (20 + distinct_count, 100, 16))
+    parts[:, :background_count] = 0
+    parts = parts[[*range(20), *(20 + np.arange(99) % distinct_count)]]
+    parts += rng.normal(0, noise, parts.shape)
+    line.client.create_part_type(line.part_type, dimension=16, capacity=100_000)
+    line.publish_vectors(np.concatenate(parts[:20]))
+    with line.open_station() as station:
+        station.calibrate_threshold(parts[20:])
+        parts[0, 0] += 20
+        assert station.inspect_part(parts[0]).outcome == "fail"

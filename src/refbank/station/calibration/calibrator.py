@@ -44,7 +44,8 @@ _VERSION_CHECK_SECONDS = 30.0  # Each recalibration causes a report, and each re
 _OLD_VERSION_TIMEOUT_FACTOR = 10  # A node first rebuilds that version's index.
 _YOUNG_BANK_MESSAGE = (
     "the bank is too young: on version %d, many calibration parts have a kind of patch of which it "
-    "holds at most two rows, so defects pass or normal parts fail too often. Approve more parts"
+    "holds too few rows, so defects pass or normal parts fail too often. Approve more parts (and "
+    "raise the capacity of a full bank)"
 )
 
 logger = logging.getLogger(__name__)

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import functools
 import logging
+import math
 import threading
 from pathlib import Path
 
@@ -12,6 +14,7 @@ from numpy.typing import NDArray
 from refbank.errors import UnavailableError
 from refbank.station.calibration.part_model import PartModel, fit_part_model, summarize_part
 from refbank.station.calibration.parts_file import PartsFile, PartsReader
+from refbank.station.calibration.sparse_bank import is_bank_sparse, measure_probes
 from refbank.station.calibration.threshold_rule import (
     Calibration,
     compute_threshold_rank,
@@ -23,6 +26,7 @@ from refbank.station.calibration.young_bank import (
     FarthestPatches,
     is_bank_young,
     select_farthest_patches,
+    select_part_indices,
 )
 from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import Vectors
@@ -31,6 +35,7 @@ _FIRST_ROUND_PATCH_COUNT = 200
 _SAMPLE_SPARE_PART_COUNT = 49  # beyond the parts that score at least the threshold
 _SAMPLE_PATCHES_PER_PART = 4
 _NEGLIGIBLE_EXCESS = 0.02
+_MAX_COPY_DISTANCE = 0.3  # between the patches of two images of one part, in median bank distances
 _MANIFEST_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
@@ -188,10 +193,28 @@ class HeldOutParts:
             indices = [index for index in indices if is_outlier[index]]
         self._set_outliers(sorted(indices + order[:count].tolist()))
 
-    def _detect_young_bank(self, bank: PartTypeClient, version: int) -> bool:
+    def _select_distinct_parts(self, indices: NDArray[np.intp]) -> list[NDArray[np.intp]]:
+        """Return the rows of a sample of those parts, with one image of each repeated part."""
+        distinct: dict[int, NDArray[np.float64]] = {}
+        copy_distance = _MAX_COPY_DISTANCE * float(np.median(self._bounds))
+        for index in select_part_indices(indices):
+            summary = self._summaries[index]
+            limit = copy_distance / math.sqrt(summary.patch_count)
+            if all(np.linalg.norm(summary.mean - mean) > limit for mean in distinct.values()):
+                distinct[index] = summary.mean
+        return [self._list_row_indices(index) for index in distinct]
+
+    def _detect_young_bank(
+        self, bank: PartTypeClient, version: int, threshold: float, stopping: threading.Event
+    ) -> bool:
         """All bounds must be exact."""
-        like_indices = np.flatnonzero(~self._find_unlike_parts()).tolist()
-        parts = [self._list_row_indices(index) for index in like_indices]
+
+        def read_rows(indices: NDArray[np.intp]) -> Vectors:
+            check_not_stopping(stopping)
+            return self._reader.read_rows(indices)
+
+        is_full = functools.cache(lambda: _is_full(bank, version))
+        parts = self._select_distinct_parts(np.flatnonzero(~self._find_unlike_parts()))
         indices, other_indices = select_farthest_patches(parts, self._bounds)
         rows = self._reader.read_rows(indices)
         part_indices = np.searchsorted(self._starts, indices, "right") - 1
@@ -205,7 +228,11 @@ class HeldOutParts:
             distances=self._bounds[indices],
             third_distances=third.distances,
         )
-        return is_bank_young(patches, self._bounds[other_indices], lambda: _is_full(bank, version))
+        if is_bank_young(patches, self._bounds[other_indices], threshold, is_full):
+            return True
+        included = select_part_indices(self._list_included_indices())
+        parts = [self._list_row_indices(index) for index in included]
+        return is_bank_sparse(measure_probes(parts, self._bounds, read_rows), is_full)
 
     def _compute_highest_scores(
         self, bank: PartTypeClient, version: int, stopping: threading.Event
@@ -253,11 +280,12 @@ class HeldOutParts:
             self._set_outliers(self._find_outliers())
         elif self._exclude_outliers:
             self._update_outliers(scores, max_threshold)
-        if needs_all_scores:
-            self._has_young_bank = self._detect_young_bank(bank, probe.version)
         rank, outlier_indices = self._compute_rank(), list(self._outlier_indices or ())
+        threshold = float(np.sort(scores[self._list_included_indices()])[-rank])
+        if needs_all_scores:
+            self._has_young_bank = self._detect_young_bank(bank, probe.version, threshold, stopping)
         return Calibration(
-            threshold=float(np.sort(scores[self._list_included_indices()])[-rank]),
+            threshold=threshold,
             version=probe.version,
             false_reject_rate=self._false_reject_rate,
             part_count=len(scores),

@@ -9,8 +9,9 @@ journal/bug-young-bank-calibration.md has the measurements behind the constants.
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +33,12 @@ _MIN_RARE_SHARE = 0.7  # of that minimum, since uncovered patches alone may be s
 # With more rare than uncovered parts, the bank is coarse: a capacity or a budget limits its rows.
 _MAX_RARE_PER_UNCOVERED = 15
 _UNCOVERED_COUNT_NOISE = 3  # The calibration parts may lack so many uncovered ones by chance.
+# Few parts show no gap. But in many dimensions, where a third distance is usually near the first,
+# no patch is rare by chance, so a gap can be assumed.
+_MAX_USUAL_RATIO = 1.2
+_ASSUMED_GAP_END = 2.0  # in lower quartiles of the parts' scores
+_COUNT_TOLERANCE, _MIN_ISOLATED_COUNT = 0.8, 1.4
+_RAISED_THRESHOLD_SHARE = 0.5  # of the minimum, if an uncovered part has set the threshold
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,16 +52,21 @@ class FarthestPatches:
     third_distances: NDArray[np.float32]  # without its two nearest bank rows
 
 
+def select_part_indices(indices: NDArray[np.intp]) -> list[int]:
+    """Return evenly spaced items of `indices`: the parts that the checks of the bank use."""
+    positions = np.linspace(0, len(indices) - 1, min(len(indices), _MAX_PART_COUNT))
+    return [int(indices[round(position)]) for position in positions]
+
+
 def select_farthest_patches(
     parts: list[NDArray[np.intp]], distances: NDArray[np.float32]
 ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """Return the farthest patches of evenly spaced `parts`, and the other patches of those parts.
+    """Return the farthest patches of `parts`, and their other patches.
 
     A patch is an index into `distances`.
     """
     farthest, others = [], []
-    for position in np.linspace(0, len(parts) - 1, min(len(parts), _MAX_PART_COUNT)):
-        indices = parts[round(position)]
+    for indices in parts:
         count = min(math.ceil(_FARTHEST_SHARE * len(indices)), _MAX_FARTHEST_COUNT)
         order = indices[np.argsort(-distances[indices])]
         farthest.append(order[:count])
@@ -73,36 +85,44 @@ def _compute_peer_distances(patches: FarthestPatches) -> NDArray[np.float64]:
     return np.asarray(np.sqrt(np.maximum(result, 0)))
 
 
+def _compute_usual_ratio(patches: FarthestPatches) -> float:
+    """Return the median ratio of the third and the first distance, or infinity if there is none."""
+    first, third = patches.distances, patches.third_distances
+    is_valid = np.isfinite(third) & (first > 0)
+    return float(np.median(third[is_valid] / first[is_valid])) if is_valid.any() else math.inf
+
+
 def _find_gap_ends(
     patches: FarthestPatches, other_distances: NDArray[np.float32]
 ) -> NDArray[np.float64]:
-    first, third = patches.distances, patches.third_distances
-    if not (is_valid := np.isfinite(third) & (first > 0)).any():
+    third, usual_ratio = patches.third_distances, _compute_usual_ratio(patches)
+    if math.isinf(usual_ratio):
         return np.empty(0)
     # In few dimensions, third distances are much larger anyway, which must not look like a gap.
-    usual_ratio = np.median(third[is_valid] / first[is_valid])
     distances = np.sort(np.concatenate([third, usual_ratio * other_distances]))
-    ends = third[is_valid].max() * _GAP_END_FACTORS
+    ends = third[np.isfinite(third)].max() * _GAP_END_FACTORS
     starts = ends / _GAP_RATIO
     below, start, end = np.searchsorted(distances, [starts / 2, starts, ends])
     is_gap = end - start + 1 < _MAX_GAP_SHARE * np.minimum(start - below, len(distances) - end)
     return np.asarray(ends[is_gap & (starts > _MIN_GAP_START * np.median(distances))])
 
 
-def is_bank_young(
-    patches: FarthestPatches, other_distances: NDArray[np.float32], is_bank_full: Callable[[], bool]
+def _has_rare_kinds(
+    patches: FarthestPatches,
+    nearest: NDArray[np.floating[Any]],
+    gap_ends: Iterable[float],
+    min_count: float,
+    is_bank_full: Callable[[], bool],
 ) -> bool:
-    """`other_distances` are those of the remaining patches of the same parts."""
+    """Return whether `min_count` parts have a rare or an uncovered patch beyond one of `gap_ends`.
+
+    `nearest` is each patch's distance to a patch that shows that its kind is normal.
+    """
 
     def count_parts(mask: NDArray[np.bool_]) -> int:
         return len(np.unique(patches.part_indices[mask]))
 
-    if len(gap_ends := _find_gap_ends(patches, other_distances)) == 0:
-        return False
-    part_count, third = len(np.unique(patches.part_indices)), patches.third_distances
-    min_count = max(_MIN_AFFECTED_SHARE * part_count, _MIN_AFFECTED_COUNT)
-    nearest = np.minimum(patches.distances, _compute_peer_distances(patches))
-    deficits = []  # of uncovered parts, given the rare ones
+    third, deficits = patches.third_distances, []  # of uncovered parts, given the rare ones
     for end in gap_ends:
         is_rare = (third >= end) & (nearest < np.minimum(end / _GAP_RATIO, third / _MIN_RARE_RATIO))
         is_uncovered, rare_count = patches.distances >= end, count_parts(is_rare)
@@ -110,3 +130,32 @@ def is_bank_young(
             deficits.append(rare_count / _MAX_RARE_PER_UNCOVERED - count_parts(is_uncovered))
     deficit = min(deficits, default=math.inf)
     return deficit <= 0 or (deficit <= _UNCOVERED_COUNT_NOISE and not is_bank_full())
+
+
+def is_bank_young(
+    patches: FarthestPatches,
+    other_distances: NDArray[np.float32],
+    threshold: float,
+    is_bank_full: Callable[[], bool],
+) -> bool:
+    """`other_distances` are those of the remaining patches of the same parts."""
+    first, part_indices = patches.distances, patches.part_indices
+    scores = [first[part_indices == index].max() for index in np.unique(part_indices)]
+    affected_count = _MIN_AFFECTED_SHARE * len(scores)
+
+    def has_gap(candidate: FarthestPatches) -> bool:
+        if len(ends := _find_gap_ends(candidate, other_distances)) == 0:
+            return False
+        nearest = np.minimum(first, _compute_peer_distances(patches))
+        min_count = max(affected_count, _MIN_AFFECTED_COUNT)
+        return _has_rare_kinds(candidate, nearest, ends, min_count, is_bank_full)
+
+    # A full bank may have two rows of each kind, so that only its first distances have a gap.
+    if has_gap(patches) or (has_gap(replace(patches, third_distances=first)) and is_bank_full()):
+        return True
+    if _compute_usual_ratio(patches) > _MAX_USUAL_RATIO:
+        return False
+    end = _ASSUMED_GAP_END * float(np.quantile(scores, 0.25))
+    share = _RAISED_THRESHOLD_SHARE if threshold >= end else 1
+    min_count = max(share * affected_count - _COUNT_TOLERANCE, _MIN_ISOLATED_COUNT)
+    return _has_rare_kinds(patches, first, [end], min_count, is_bank_full)

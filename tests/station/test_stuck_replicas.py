@@ -14,7 +14,7 @@ from refbank.protocol import heads
 from refbank.protocol.connection import Connection
 from refbank.replication.source import HeadNotice
 from refbank.station import floor
-from refbank.station.inspection import freshness, scoring_paths
+from refbank.station.inspection import freshness, inspector, scoring_paths
 from refbank.station.replica import record
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import status as status_module
@@ -48,6 +48,7 @@ def downloads(monkeypatch):
     monkeypatch.setattr(replica_module, "_BLOCKED_RETRY_SECONDS", 0.2)
     monkeypatch.setattr(replica_module, "_POLL_SECONDS", 0.2)
     monkeypatch.setattr(scoring_paths, "_CLUSTER_ATTEMPT_SECONDS", 120)
+    monkeypatch.setattr(inspector, "_RETRACTION_CHECK_SECONDS", 120, raising=False)
     return state
 
 
@@ -89,8 +90,10 @@ def test_retracted_defect_stops_passing_after_15_minutes(
         suspend.seconds += 1000
         assert station.inspect_part(part).outcome == "pass"  # This lag hides no retraction.
         wait_for_notice(line, station, line.retract_contribution(receipt))
-        assert station.inspect_part(part).outcome == ("pass" if scoring == "local" else "fail")
+        assert station.inspect_part(part).outcome == expected
+        assert station.inspect_part(normal_part := line.export_bank()[:20]).outcome == "pass"
         suspend.seconds += 900
+        assert (station.inspect_part(normal_part).outcome == "pass") == (scoring == "auto")
         assert station.inspect_part(part).outcome == expected
         assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
         downloads.fault = None

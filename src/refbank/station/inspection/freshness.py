@@ -4,20 +4,21 @@ from __future__ import annotations
 
 import dataclasses
 
+from refbank.protocol.scores import ScoreResult
 from refbank.station.replica.retractions import MAX_RETRACTION_LAG_SECONDS
 from refbank.station.replica.status import MAX_POLL_FAILURE_SECONDS, ReplicaStatus
 from refbank.station.results import Verdict
 
 
-def check_newer_failure(verdict: Verdict, failure: Verdict, status: ReplicaStatus) -> Verdict:
-    """Refuse a pass that needs removed rows. `failure` is the part's verdict on the cluster."""
-    is_uncovered = (failure.score or 0.0) > (verdict.threshold or 0.0)
-    lacks_retraction = (verdict.version or 0) < min(status.retracted_version, failure.version or 0)
+def check_newer_failure(verdict: Verdict, result: ScoreResult, status: ReplicaStatus) -> Verdict:
+    """Refuse a pass that needs removed rows. `result` has the part's distances on the cluster."""
+    is_uncovered = (result.distances > (verdict.threshold or 0.0)).any()
+    lacks_retraction = (verdict.version or 0) < min(status.retracted_version, result.version)
     if verdict.outcome != "pass" or not (is_uncovered and lacks_retraction):
         return verdict
     reason = (
-        f"the part fails on version={failure.version}, which the station cannot store, and its "
-        f"replica lacks the retraction of version={status.retracted_version}; check the disk of "
+        f"the part fails on version={result.version}, and the replica lacks the retraction of "
+        f"version={status.retracted_version}; see get_state().replica_error, and check the disk of "
         "state_directory"
     )
     return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)

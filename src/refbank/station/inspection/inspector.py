@@ -34,6 +34,7 @@ from refbank.system.clock import read_uptime_seconds
 
 # How long a new version waits for the station to store its retractions.
 _VERDICT_ADOPTION_SECONDS, _REPLICA_ADOPTION_SECONDS = 0.25, 1.0
+_RETRACTION_CHECK_SECONDS = 2.0
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 
@@ -81,7 +82,7 @@ class Inspector:
         above_threshold_only: bool,
         timeout_seconds: float,
     ) -> Verdict:
-        failures: list[Verdict] = []  # not returned, because their floor could not be stored
+        failures: list[ScoreResult] = []  # not returned, because their floor could not be stored
 
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
@@ -95,9 +96,11 @@ class Inspector:
                     continue
                 verdict, result = judgment
                 if verdict.outcome == "fail":
-                    failures.append(verdict)
+                    failures.append(result)
                 elif failures:
                     verdict = check_newer_failure(verdict, failures[-1], self.paths.get_status())
+                elif verdict.outcome == "pass" and self.paths.mode == "local":
+                    verdict = self._check_missing_retraction(verdict, part, options)
                 if self.floor.advance_version(
                     result.version, result.digest, options.timeout_seconds
                 ):
@@ -118,6 +121,25 @@ class Inspector:
             if self.binding.identity and (observed := client.get_cluster_identity()):
                 self.binding.check_identity(observed, options.timeout_seconds)
             raise
+
+    def _check_missing_retraction(
+        self, verdict: Verdict, part: NDArray[Any], options: CallOptions
+    ) -> Verdict:
+        """While the replica lacks a retraction, refuse a pass that the cluster contradicts."""
+        status = self.paths.get_status()
+        if (verdict.version or 0) >= status.retracted_version:
+            return verdict
+        bank = dataclasses.replace(
+            self.bank,
+            scorer=self.paths.cluster_scorer,
+            timeout_seconds=min(_RETRACTION_CHECK_SECONDS, (options.timeout_seconds or 0.0) / 2),
+        )
+        version = max(status.head_version or 0, status.retracted_version)
+        try:
+            result = bank.score_patches(part, version=version, top_count=1)
+        except RefbankError:  # A replica bridges an outage.
+            return verdict
+        return check_newer_failure(verdict, result, status)
 
     def _judge_part(
         self,

@@ -7,6 +7,7 @@ from refbank import errors
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.calibration.part_model import fit_part_model, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
+from refbank.station.state_files import read_state_file, write_state_file
 
 PATCH_COUNT = 400
 
@@ -66,13 +67,64 @@ def test_a_truncated_or_doubled_calibration_part_sets_no_patch_count(
 
 
 @pytest.mark.parametrize(
-    "patch_counts", [range(50, 545, 5), [400] * 85 + [100] * 14, [400] * 98 + [330]]
+    "patch_counts",
+    [
+        range(50, 545, 5),
+        [400] * 85 + [100] * 14,
+        [400] * 98 + [330],
+        [400] * 93 + [50, 52, 55, 800, 810, 850],
+    ],
 )
 def test_varying_patch_counts_are_no_outliers(patch_counts):
     rng = np.random.default_rng(0)
     summaries = [summarize_part(rng.normal(size=(count, 16))) for count in patch_counts]
     model = fit_part_model(summaries, exclude_outliers=True)
     assert (model.min_patch_count, model.max_patch_count) == (min(patch_counts), max(patch_counts))
+
+
+def test_rare_variants_with_other_patch_counts_pass(line, station):
+    parts = [line.sample_patches(count) for count in [200] * 8 + [800] * 8 + [400] * 100]
+    station.calibrate_threshold(parts)
+    for current in iterate_lifecycle(line, station):
+        for count, expected in [(150, "not_inspected"), (200, "pass"), (800, "pass")]:
+            assert current.inspect_part(sample_bank_rows(line, count)).outcome == expected
+
+
+def test_an_upgrade_lists_the_truncated_part_that_sets_no_limit(line, station):
+    parts = [line.sample_patches(200), *sample_parts(line, 99)]
+    station.calibrate_threshold(parts, exclude_outliers=False)
+    station.close()
+    stored = read_state_file(path := line.directory / "s1" / "calibration", list)
+    del stored[0]["has_young_bank"]  # as release 0.4.0 stores it
+    write_state_file(path, [stored[0] | {"exclude_outliers": True}, *stored[1:]])
+    with line.open_station() as reopened:
+        assert reopened.inspect_part(sample_bank_rows(line, 200)).outcome == "not_inspected"
+        line.wait_until(lambda: reopened.get_state().calibration.has_young_bank is False)
+        assert reopened.get_state().calibration.outlier_indices == [0]
+
+
+def test_a_variant_that_a_recalibration_set_aside_returns_with_its_rows(line, station):
+    line.publish_vectors(line.sample_patches(1000))
+    variants = [line.sample_patches(350) for _ in range(4)]
+    for variant in variants:
+        variant[0] = [0.5, 0.5, 0.3, 0, 0, 0, 0, 0]
+    live_variant = np.concatenate([variants[0][:1], sample_bank_rows(line, 349)])
+    receipt = line.client.submit_contribution(
+        line.part_type, variants[0][:1], station_id="x", sequence=1, skip_review=True
+    )
+    line.client.wait_until_published(receipt)
+    expected = station.calibrate_threshold(variants + sample_parts(line, 115), 0.05)
+    version = line.retract_contribution(receipt)
+    line.wait_until(lambda: station.inspect_part(live_variant).calibration_version == version)
+    assert station.get_state().calibration.outlier_indices[:4] == [0, 1, 2, 3]
+    station.close()
+    version = line.publish_vectors(variants[0][:1])
+    with line.open_station() as reopened:
+        line.wait_until(lambda: reopened.inspect_part(live_variant).calibration_version == version)
+        assert reopened.inspect_part(live_variant).outcome == "pass"
+        calibration = reopened.get_state().calibration
+    assert calibration.outlier_indices == expected.outlier_indices
+    assert calibration.threshold == expected.threshold and not calibration.needs_recalibration
 
 
 @pytest.mark.parametrize("min_patch_count", [None, 20, 380])
@@ -154,3 +206,22 @@ def test_an_import_keeps_the_cap_that_was_reached_after_the_export(line_on_each_
         station.wait_until_ready()
         assert station.import_calibration(path) == expected
     assert expected.needs_recalibration
+
+
+def test_an_import_finds_the_cap_before_a_small_and_early_retraction(line, station):
+    def retract_vectors(vectors, sequence):
+        receipt = line.client.submit_contribution(
+            line.part_type, vectors, station_id="x", sequence=sequence, skip_review=True
+        )
+        line.client.wait_until_published(receipt)
+        line.retract_contribution(receipt)
+
+    exported = station.calibrate_threshold(sample_parts(line, 19), 0.05)
+    station.export_calibration(path := line.directory / "saved.zip")
+    station.close()
+    retract_vectors(line.sample_patches(1000), 1)
+    for sequence in range(2, 6):
+        retract_vectors(line.sample_patches(1100, offset=5), sequence)
+    with line.open_station(directory_name="replacement") as replacement:
+        imported = replacement.import_calibration(path)
+    assert imported.needs_recalibration and imported.threshold < exported.threshold

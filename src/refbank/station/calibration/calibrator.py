@@ -90,7 +90,8 @@ class Threshold:
         late_count = calibration.exclude_outliers * count_late_outliers(
             scores, part_count - outlier_count, rank, self.max_value
         )
-        if calibration.has_young_bank is not False:  # The recalibration may readmit outliers.
+        # The recalibration may readmit outliers.
+        if calibration.has_young_bank is not False or calibration.late_outlier_indices:
             rank = compute_threshold_rank(part_count, calibration.false_reject_rate)
         return float(scores[: rank + late_count][-1])
 

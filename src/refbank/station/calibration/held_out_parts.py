@@ -78,6 +78,7 @@ class HeldOutParts:
         self._outlier_indices: list[int] | None = None
         if stored is not None and stored.expected_reject_rate is not None:
             self._outlier_indices = stored.outlier_indices
+        self._late_indices = [] if stored is None else stored.late_outlier_indices
         self._has_young_bank = None if stored is None else stored.has_young_bank
         self._reader, row_count = PartsReader(directory, file), sum(file.patch_counts)
         self._starts = np.cumsum([0, *file.patch_counts[:-1]])
@@ -183,15 +184,20 @@ class HeldOutParts:
         return indices if self._exclude_outliers and (is_raised or not self._is_stored) else []
 
     def _update_outliers(self, scores: NDArray[np.float32], max_threshold: float) -> None:
-        """Set aside the parts that stand out by now, and readmit those that a young bank lacked."""
+        """Set aside the parts that stand out by now, and readmit those that the bank lacked."""
         included, rank = self._list_included_indices(), self._compute_rank()
         order = included[np.argsort(-scores[included])]
         count = count_late_outliers(scores[order], len(order), rank, max_threshold)
-        indices = self._outlier_indices or []
-        if self._has_young_bank is not False:  # Then the outliers' scores are exact too.
-            is_outlier = self._find_unlike_parts() | (scores > scores[order[count + rank - 1]])
-            indices = [index for index in indices if is_outlier[index]]
-        self._set_outliers(sorted(indices + order[:count].tolist()))
+        is_failing = scores > scores[order[count + rank - 1]]
+        indices = set(self._outlier_indices or ()) - set(self._late_indices)
+        if self._has_young_bank is not False:  # Then the scores of all outliers are exact.
+            is_unlike = self._find_unlike_parts()
+            indices = {index for index in indices if is_unlike[index] or is_failing[index]}
+            if self._has_young_bank is None:  # Release 0.4.0 did not list all parts beyond a limit.
+                indices.update(np.flatnonzero(is_unlike).tolist())
+        late_indices = [index for index in self._late_indices if is_failing[index]]
+        self._late_indices = sorted({*late_indices, *order[:count].tolist()} - indices)
+        self._set_outliers(sorted([*indices, *self._late_indices]))
 
     def _select_distinct_parts(self, indices: NDArray[np.intp]) -> list[NDArray[np.intp]]:
         """Return the rows of a sample of those parts, with one image of each repeated part."""
@@ -276,6 +282,10 @@ class HeldOutParts:
             scores = np.maximum.reduceat(self._bounds, self._starts)
         else:
             scores = self._compute_highest_scores(bank, probe.version, stopping)
+            for index in self._late_indices:
+                row_indices = self._list_row_indices(index)
+                self._score_patches(bank, row_indices, probe.version, stopping)
+                scores[index] = self._bounds[row_indices].max()
         if self._outlier_indices is None:
             self._set_outliers(self._find_outliers())
         elif self._exclude_outliers:
@@ -290,6 +300,7 @@ class HeldOutParts:
             false_reject_rate=self._false_reject_rate,
             part_count=len(scores),
             outlier_indices=outlier_indices,
+            late_outlier_indices=list(self._late_indices),
             expected_reject_rate=(rank + len(outlier_indices)) / (len(scores) + 1),
             exclude_outliers=self._exclude_outliers,
             has_young_bank=self._has_young_bank,

@@ -29,6 +29,7 @@ _MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in on
 # A calibration part's patch count may differ from the median by this ratio, or by this power of the
 # ratio at _QUANTILE.
 _COUNT_RATIO, _COUNT_RATIO_EXPONENT = 1.3, 3
+_MIN_VARIANT_SHARE = 0.015  # An unusual patch count is a variant's if this share repeats it.
 
 
 @dataclass(frozen=True)
@@ -72,6 +73,7 @@ class PartModel:
     smallest_spread: float
     min_patch_count: int
     max_patch_count: int
+    scaled_patch_count: int  # the smallest usual one, whose noise `scale` includes
 
     @property
     def patch_count_limit(self) -> int:
@@ -80,7 +82,7 @@ class PartModel:
 
     def compute_offset(self, summary: PartSummary) -> NDArray[np.float64]:
         """Return the offset of the mean, in the units of MAX_PART_DISTANCE."""
-        noise_correction = math.sqrt(min(1.0, summary.patch_count / self.min_patch_count))
+        noise_correction = math.sqrt(min(1.0, summary.patch_count / self.scaled_patch_count))
         return (summary.mean - self.center) / self.scale * noise_correction
 
     def find_difference(self, summary: PartSummary) -> str | None:
@@ -109,6 +111,14 @@ def _select_usual_counts(patch_counts: list[int]) -> list[int]:
     return [count for count in patch_counts if min_count <= count <= max_count]
 
 
+def _select_accepted_counts(patch_counts: list[int], usual_counts: list[int]) -> list[int]:
+    """Add the patch counts of rare variants. Unlike those of faulty frames, they recur."""
+    counts = np.sort(patch_counts)
+    ends = np.searchsorted(counts, counts * _COUNT_RATIO, "right")
+    repeat_counts = ends - np.searchsorted(counts, counts / _COUNT_RATIO) - 1
+    return [*usual_counts, *counts[repeat_counts >= _MIN_VARIANT_SHARE * len(counts)].tolist()]
+
+
 def fit_part_model(summaries: Sequence[PartSummary], exclude_outliers: bool) -> PartModel:
     """With `exclude_outliers`, no outlier sets a limit. Otherwise the limits accept all parts."""
     while True:
@@ -123,16 +133,17 @@ def _fit_limits(summaries: Sequence[PartSummary], exclude_outliers: bool) -> Par
     means = np.array([summary.mean for summary in summaries])
     spreads = np.array([summary.spread for summary in summaries])
     patch_counts = [summary.patch_count for summary in summaries]
-    if exclude_outliers:
-        patch_counts = _select_usual_counts(patch_counts)
+    usual_counts = _select_usual_counts(patch_counts) if exclude_outliers else patch_counts
+    accepted_counts = _select_accepted_counts(patch_counts, usual_counts)
     center = np.median(means, axis=0)
     scale = np.quantile(np.abs(means - center), _QUANTILE, axis=0)
     # Nearly constant channels must not dominate the distance, and very repeatable parts must not
     # make a change count that is below the standard error of a mean.
-    standard_error = float(np.median(spreads)) / math.sqrt(min(patch_counts))
+    standard_error = float(np.median(spreads)) / math.sqrt(min(usual_counts))
     min_scale = max(float(np.median(scale[scale > 0])) if scale.any() else 0.0, standard_error)
     scale = np.maximum(scale, min_scale or math.inf)
     distances = np.linalg.norm((means - center) / scale, axis=1)
+    distances *= np.sqrt(np.minimum(1.0, np.divide(patch_counts, min(usual_counts))))
     unit = max(np.quantile(distances, _QUANTILE), np.linalg.norm(standard_error / scale)) or 1.0
     unit *= compute_limit_factor(len(summaries))
     if exclude_outliers:
@@ -144,6 +155,7 @@ def _fit_limits(summaries: Sequence[PartSummary], exclude_outliers: bool) -> Par
         center=center,
         scale=scale * unit,
         smallest_spread=float(spreads.min()),
-        min_patch_count=min(patch_counts),
-        max_patch_count=max(patch_counts),
+        min_patch_count=min(accepted_counts),
+        max_patch_count=max(accepted_counts),
+        scaled_patch_count=min(usual_counts),
     )

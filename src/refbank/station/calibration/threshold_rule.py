@@ -36,6 +36,8 @@ class Calibration(msgspec.Struct, frozen=True, kw_only=True):
     lowest_threshold: float | None = None  # since the last call of `calibrate_threshold`
     needs_recalibration: bool = False
     outlier_indices: list[int] = []  # of the parts that were set aside
+    # The outliers that a recalibration has set aside. They return once they would pass.
+    late_outlier_indices: list[int] = []
     # If the outliers are normal parts; lower if they are not. None in the calibration of a release
     # before 0.4.0, until it has been searched for outliers.
     expected_reject_rate: float | None = None

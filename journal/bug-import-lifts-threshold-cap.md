@@ -8,16 +8,19 @@
 **Cause.** An export holds the lowest threshold as of its own time.
 
 **Fix.** Every old version can be scored, and only a removal raises a threshold. So the import
-recalibrates on the versions just before the 4 latest and the 4 largest retractions or withdrawals,
-and the 4 largest rises of the coverage radius, and chains the cap through them. Exports of earlier
+recalibrates on the versions just before each retraction or withdrawal,
+and each rise of the coverage radius by 1%, and chains the cap through them. Exports of earlier
 releases gain that too.
 
 **Rejected.** Reports are soft state, so they forget the cap of a PC that has been dead for a day. A
 durable record would be a new write path, and would be missing for the PCs of today.
 
-**Cost.** An import more than one version after its export needs the cluster, and a node rebuilds up
-to 12 old indexes. The cap may be lower than that of an old PC that skipped such a version. If the
-lowest threshold preceded none of the 12 removals, the cap is the lowest of those that were scored.
+**Cost.** An import more than one version after its export needs the cluster, and a node rebuilds one
+old index for each removal. The cap may be lower than that of an old PC that skipped such a version.
+
+**Failed attempt.** Scoring only the 12 largest and latest removals missed a small, early one
+(`test_an_import_finds_the_cap_before_a_small_and_early_retraction`). Not examined: a radius that rises
+by under 1% in each of many versions, and the earlier of two withdrawals from one contribution.
 
 **Test.** `test_an_import_keeps_the_cap_that_was_reached_after_the_export` in
 `tests/station/test_accepted_parts.py`.

@@ -12,12 +12,14 @@ smallest patch count a plain minimum.
 **Fix.** The model is fitted on the accepted parts, and again until it rejects none of them. It is
 not stored, so a restart, an import and an upgrade get the same one. A part whose patch count differs
 from the median by over 1.3 times, and by over the cube of the ratio at the 10% or 90% quantile, is an
-outlier too: half of a part with typical patches is not unlike the others in any other way.
+outlier too, unless [other parts repeat it](bug-upgrade-refuses-rare-patch-count.md): half of a part with typical patches is not unlike the others in any other way.
 
 **Rejected.** Starting from the central three quarters would also find 15% of a wrong product. But
 the manual accepts a variant of over a tenth of the parts, and the two cannot be told apart.
+So that case is open: an independent tester of the clients saw 12 half-obstructed frames of 99 stay in,
+and such frames then pass (expected failure `test_obstructed_frames_of_over_a_tenth_set_no_limit`).
 
-**Cost.** A good variant under a tenth of the parts with a much smaller mask now needs
+**Cost.** A good part that is alone with a much smaller mask now needs
 `min_patch_count` or `exclude_outliers=False`. [False refusals](bug-young-bank-calibration.md) on the
 public workloads were measured with all fixes together.
 

@@ -7,10 +7,12 @@ minutes, although the cluster could answer.
 
 **Fix.** A part first waits for the replica, for at most half of its timeout, and until 2 s after
 the notice, or 10 s with `"local"`. Then `"auto"` uses the cluster. If the cluster rejects the part
-but the floor cannot be stored, the replica may not pass it.
+but the floor cannot be stored, the replica may not pass it. `"local"` keeps judging on its replica,
+but first has the cluster score a part that would pass, for at most 2 s, and refuses it if that score
+exceeds the threshold. Good parts still pass.
 
 **Rejected and left.** Without the wait, each retraction would send all stations to nodes that are
-not sized for them. Refusing at once where the cluster cannot answer, as with `"local"` or in an
+not sized for them. Refusing at once where the cluster cannot answer, as in an
 outage, would stop a line for every slow download and every failover of a relay, against the promise
 that a replica bridges those. The limit of 15 minutes stays there.
 

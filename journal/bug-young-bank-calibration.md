@@ -57,9 +57,6 @@ fail, of 300, and defects that fail, of 100. No part was `not_inspected`.
 **Cost.** Programs that calibrate on such a bank must approve more parts or override. A calibration
 scores 4% more patches. A calibration of an earlier release is rescored once, in the background.
 
-**Open.** Overlapping kinds leave no gap. On `overlapping`, a bank of 1 or 3 parts is accepted and detects
-28 to 53%, against about 60% at 60 parts. How far the threshold will still fall is no usable sign: by
-1.57 times there, and by 1.46 on a small Gaussian bank that fails clear defects. With only 19
-calibration parts, all banks of 60 `clustered` parts were refused, but only about half of those of 125.
+Banks without a gap, and few calibration parts, need [further checks](bug-bank-lacking-most-patches-calibrates.md).
 
-**Tests.** `tests/station/test_young_bank.py`, with an expected failure for the first open case.
+**Tests.** `tests/station/test_young_bank.py`.

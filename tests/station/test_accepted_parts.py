@@ -82,6 +82,14 @@ def test_varying_patch_counts_are_no_outliers(patch_counts):
     assert (model.min_patch_count, model.max_patch_count) == (min(patch_counts), max(patch_counts))
 
 
+@pytest.mark.xfail(strict=True, reason="over a tenth of the parts count as a good variant")
+def test_obstructed_frames_of_over_a_tenth_set_no_limit():
+    parts = np.random.default_rng(0).normal(size=(99, PATCH_COUNT, 16))
+    parts[:12, : PATCH_COUNT // 2] = 1
+    model = fit_part_model([summarize_part(part) for part in parts], exclude_outliers=True)
+    assert model.is_outlier(summarize_part(parts[0]))
+
+
 def test_rare_variants_with_other_patch_counts_pass(line, station):
     parts = [line.sample_patches(count) for count in [200] * 8 + [800] * 8 + [400] * 100]
     station.calibrate_threshold(parts)

@@ -55,3 +55,8 @@ async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(
     await node.archive.reconcile_copies()
     assert len(node.archive.orphans) == 1
     assert (await publish_rows(other, 3)).version == 3
+
+
+async def test_ledger_records_that_an_upload_was_no_orphan(nodes):
+    chunk = nodes[0].archive.store.read_ledger_chunk(await publish_rows(nodes[0], 1))
+    assert [entry.contribution.was_orphan for entry in chunk.entries] == [False]

@@ -44,4 +44,4 @@ async def test_an_orphan_is_restored_without_a_batch_that_was_withdrawn_meanwhil
     assert await orphans.Orphans._append_entries(None, archive, ingest, orphan)
     withdrawal, appended = archive.replicate_entries.call_args.args[0]
     assert (withdrawal.contribution_id, withdrawal.row_indices) == (receipt.contribution_id, (1,))
-    assert appended == contribution
+    assert appended == msgspec.structs.replace(contribution, was_orphan=True)

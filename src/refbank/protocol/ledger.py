@@ -75,12 +75,15 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, eq=
         return hash(self._get_compared_fields())
 
 
-class Contribution(msgspec.Struct, frozen=True, kw_only=True, tag="contribution"):
+class Contribution(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="contribution"
+):
     """An acknowledged contribution, as the ledger tail stores it."""
 
     receipt: Receipt
     blob: str
     residual_radius: float
+    was_orphan: bool | None = None  # None if a release before 0.5.0 has handled the entry
 
 
 class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):

@@ -198,7 +198,9 @@ class Ingest:
             # A second restore of the same backup would not trust this cluster's key.
             signature=upload.signature or self._signer.sign_contribution(upload.contribution_id),
         )
-        entry = Contribution(receipt=receipt, blob=blob, residual_radius=upload.residual_radius)
+        entry = Contribution(
+            receipt=receipt, blob=blob, residual_radius=upload.residual_radius, was_orphan=False
+        )
         retraction = find_unmatched_retraction(snapshot.records, self._name, upload.contribution_id)
         withdrawals = held_uploads.decode_deferred_withdrawals(
             snapshot.records, self._name, upload.contribution_id

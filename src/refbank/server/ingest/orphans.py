@@ -280,7 +280,7 @@ class Orphans:
         if record is None:
             if item.contribution is None:
                 raise ConflictError("is a retraction of a contribution that the ledger lacks")
-            entries.append(item.contribution)
+            entries.append(msgspec.structs.replace(item.contribution, was_orphan=True))
             reset_keys = await archive.replicate_blobs(
                 [item.contribution.blob], archive.version, wait_for_all=False
             )

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.server.cluster.catalog import Catalog
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -80,6 +81,30 @@ def test_a_recovery_from_a_snapshot_warns_and_keeps_a_scoring_nodes_revocations(
         shutil.rmtree(directory)
         shutil.move("snapshot", directory)
         assert cli.read_json(*RECOVER)["incomplete_part_types"] == ["door"]
+        cluster.start_node(0)
+        assert list_revoked_ids(client) == [credential_id]
+
+
+def test_a_recovery_keeps_a_revocation_from_a_scoring_nodes_superseded_catalog(cli):
+    with LocalCluster("refbank-cluster", 1, "etcd", scoring_node_count=1) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(0)
+        credential_id = client.create_credential("admin", "alice").credential.credential_id
+        cluster.stop_node(0)
+        shutil.copytree(directory, "snapshot")
+        cluster.start_node(0)
+        client.revoke_credential(credential_id, timeout_seconds=180)
+        path = cluster.get_data_directory(1) / "catalog"
+        wait_until(lambda: Catalog(path, ()).revoked_ids)
+        cluster.kill_node(0)
+        lost_revision = Catalog(path, ()).position[1]
+        shutil.rmtree(directory)
+        shutil.move("snapshot", directory)
+        cluster.start_node(0)
+        for index in range(lost_revision):
+            client.create_part_type(f"part-{index}", timeout_seconds=180)
+        wait_until(lambda: Catalog(path, ()).lost_revoked_ids)
+        cluster.kill_node(0)
+        cli.read_text(*RECOVER)
         cluster.start_node(0)
         assert list_revoked_ids(client) == [credential_id]
 

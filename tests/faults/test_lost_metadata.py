@@ -19,6 +19,7 @@ from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, Una
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import read_all_copies
+from refbank.server.cluster.catalog import Catalog
 from refbank.testing import LocalCluster, NodeSpec, waiting
 
 pytestmark = pytest.mark.timeout(900)
@@ -240,6 +241,39 @@ def test_recovery_checks_the_blobs_of_another_storage_group(open_cluster, tmp_pa
         else:
             report = recover_cluster(cluster, 0)
             assert report["dropped_contribution_ids"] == [receipt.contribution_id]
+
+
+@pytest.mark.parametrize("older_index", [0, 1])
+def test_recovery_from_snapshots_of_two_groups_at_different_times(
+    open_cluster, tmp_path, older_index
+):
+    nodes = [NodeSpec(voting=True), NodeSpec(voting=False, group="another")]
+    with open_cluster("etcd", nodes=nodes) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(older_index)
+        for index, name in ((1, "a"), (0, "b")):
+            publish_vectors(client, 1, name=name)
+            wait_until_stored(cluster, [index], name, 1)
+        older_name, newer_name = ("a", "b") if older_index else ("b", "a")
+        wait_until(lambda: older_name in Catalog(directory / "catalog", ()).heads)
+        cluster.stop_node(older_index)
+        shutil.copytree(directory, tmp_path / "snapshot")
+        cluster.start_node(older_index)
+        for name in (older_name, newer_name):
+            publish_vectors(client, 2, name=name)
+        path = cluster.get_data_directory(1 - older_index) / "catalog"
+        wait_until(lambda: [h.row_count for h in Catalog(path, ()).heads.values()] == [200, 200])
+        for index in (0, 1):
+            cluster.stop_node(index)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "snapshot", directory)
+        cluster.start_node(1)
+        with Client(cluster.endpoints[1:], cluster.admin_token) as survivor:
+            survivor.list_part_types(**LIMIT)
+        assert older_name in recover_cluster(cluster, 0)["incomplete_part_types"]
+        cluster.start_node(0)
+        for name, seeds in ((older_name, [1, 3]), (newer_name, [1, 2, 3])):
+            publish_vectors(client, 3, name=name)
+            check_bank(client, seeds, name)
 
 
 def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):

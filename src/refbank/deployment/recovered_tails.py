@@ -29,7 +29,7 @@ from refbank.server.archive.entry_copies import (
     read_all_copies,
 )
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, decode_tombstones
+from refbank.server.cluster.catalog import Catalog, Head, decode_tombstones
 from refbank.server.cluster.peers import Peers
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_entry_time
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -65,6 +65,7 @@ class RecoveredTails:
     dropped: list[Entry] = field(default_factory=list)
     unread_node_ids: set[str] = field(default_factory=set)
     incomplete_part_types: list[str] = field(default_factory=list)
+    lost_heads: dict[str, Head] = field(default_factory=dict)  # by part type
 
     def encode_values(self) -> dict[str, bytes]:
         """Return the tails' records, in the order in which they must be written."""
@@ -79,11 +80,16 @@ class RecoveredTails:
 
 class TailRecovery:
     def __init__(
-        self, catalog: Catalog, peers: Peers, archives: Archives, directories: Mapping[str, Path]
+        self,
+        catalog: Catalog,
+        peers: Peers,
+        archives: Archives,
+        directories: Mapping[str, Path],
+        node_catalogs: Mapping[str, Catalog],
     ) -> None:
         """`directories` has the data directories of this node and of stopped local ones."""
         self._catalog, self._peers, self._archives = catalog, peers, archives
-        self._directories = directories
+        self._directories, self._node_catalogs = directories, node_catalogs
 
     async def _open_archive(self, name: str) -> Archive:
         """Return the archive of `name`, with its history index at exactly the catalog's head."""
@@ -115,8 +121,40 @@ class TailRecovery:
                     digests = await self._find_missing_blobs(member, archive.name, digests)
                 await archive.fetcher.fetch_blobs(digests)  # from nodes that cannot list them
 
-    async def _fetch_published_blobs(self, by_node: Mapping[str, NodeCopies]) -> None:
-        for name in list(self._catalog.part_types):
+    def _revert_to_group_head(self, name: str) -> bool:
+        """Use the newest head that the part type's own group knows, if that is an older one.
+
+        Snapshots of another group can be later, and then name a version that no disk has.
+        """
+        part_type, heads = self._catalog.part_types[name], self._catalog.heads
+        members = self._catalog.list_group(part_type.group)
+        catalogs = [
+            catalog
+            for member in members
+            if (catalog := self._node_catalogs.get(member.node_id)) and catalog.has_members_record
+        ]
+        # The other voters of this node's group must be stopped, so they cannot be asked.
+        if len(catalogs) < len(members) and part_type.group != self._peers.member.group:
+            return False
+        group_heads = [
+            catalog.heads[name]
+            for catalog in catalogs
+            if name in catalog.heads
+            and catalog.part_types[name].part_type_id == part_type.part_type_id
+        ]
+        if name not in heads or any(head.version >= heads[name].version for head in group_heads):
+            return False
+        del heads[name]
+        if group_heads:
+            heads[name] = max(group_heads, key=lambda head: head.version)
+        return True
+
+    async def _fetch_published_blobs(
+        self, name: str, by_node: Mapping[str, NodeCopies]
+    ) -> Head | None:
+        """Return the head that had to be given up, if any."""
+        head = self._catalog.heads.get(name)
+        while True:
             try:
                 archive = await self._open_archive(name)
                 if archive.is_in_group:
@@ -124,7 +162,10 @@ class TailRecovery:
                 else:
                     survivors = [m for m in archive.list_group() if by_node[m.node_id].entries]
                     await self._check_other_group(archive, survivors)
+                return None if head == self._catalog.heads.get(name) else head
             except MissingBlobError as error:
+                if self._revert_to_group_head(name):
+                    continue
                 raise UnavailableError(
                     f"no reachable node has blob {error.digest} of a published version of "
                     f"part_type={name!r}; start the other survivors, or restore a backup"
@@ -174,10 +215,12 @@ class TailRecovery:
         members = [member for member in self._catalog.list_members() if member.group is not None]
         replies = await asyncio.gather(*map(self._read_copies, members))
         by_node = {member.node_id: reply for member, reply in zip(members, replies, strict=True)}
-        await self._fetch_published_blobs(by_node)
+        result = RecoveredTails()
+        for name in list(self._catalog.part_types):
+            if lost_head := await self._fetch_published_blobs(name, by_node):
+                result.lost_heads[name] = lost_head
         # That step has copied the entries of versions which only this node's history had.
         own_copies = await self._read_copies(self._peers.member)
-        result = RecoveredTails()
         by_id = {item.part_type_id: item for item in self._catalog.part_types.values()}
         known_ids = {*by_id}.union(*(reply.entries for reply in replies))
         for part_type_id in sorted(known_ids - self._catalog.tombstones.keys()):
@@ -194,7 +237,8 @@ class TailRecovery:
             ]
             result.unread_node_ids.update(unread_ids)
             # They alone can have acknowledged an entry.
-            if may_have_old_disks or is_majority(len(unread_ids), len(group)):
+            is_unread = is_majority(len(unread_ids), len(group))
+            if may_have_old_disks or is_unread or name in result.lost_heads:
                 result.incomplete_part_types.append(name)
             if entries:
                 result.entries[name], dropped = await self._select_entries(name, entries)

@@ -35,7 +35,13 @@ from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
-from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head, decode_position
+from refbank.server.cluster.catalog import (
+    CATALOG_FILE_NAME,
+    Catalog,
+    CatalogUpdate,
+    Head,
+    decode_position,
+)
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
@@ -114,6 +120,15 @@ class _Recovery:
         self._store = OfflineStore(config, work_directory)
         self._is_sqlite = config.metadata == "sqlite"
         self._directories = {config.node_id: config.data_directory}  # of stopped storage nodes
+        own_catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, ())
+        self._node_catalogs = {config.node_id: own_catalog}  # as each node has it
+
+    def _verify_catalog(self, update: CatalogUpdate | None) -> Catalog:
+        """Keep its revocations. The result is empty unless a storage node has signed it."""
+        signed = Catalog(self._work_directory / CATALOG_FILE_NAME, (), self._keyring)
+        signed.apply_peer_update(update)
+        self._revoked_ids |= signed.revoked_ids
+        return signed
 
     async def _collect_catalogs(self) -> list[str]:
         """Adopt the newest catalog of any running storage node; return those nodes' IDs.
@@ -133,9 +148,9 @@ class _Recovery:
                 )
             except RefbankError:
                 return []
-            signed = Catalog(self._work_directory / CATALOG_FILE_NAME, (), self._keyring)
-            signed.apply_peer_update(reply.catalog)
-            self._revoked_ids |= signed.revoked_ids
+            self._node_catalogs[member.node_id] = self._verify_catalog(reply.catalog)
+            for proof in reply.catalog.revocation_proofs if reply.catalog else ():
+                self._verify_catalog(proof)
             if member.group is None:
                 return []
             self._catalog.apply_update(reply.catalog)
@@ -151,7 +166,7 @@ class _Recovery:
             member = catalog.members.get(node_id) or self._catalog.members.get(node_id)
             if node_id != self._config.node_id and member and member.group and directory.is_dir():
                 locks.enter_context(lock_directory(directory, "node"))
-                self._directories[node_id] = directory
+                self._directories[node_id], self._node_catalogs[node_id] = directory, catalog
                 self._revoked_ids |= catalog.revoked_ids
                 self._catalog.apply_update(catalog.create_update((0, 0)))
 
@@ -227,7 +242,9 @@ class _Recovery:
             run_periodically(self._peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS)
         )
         try:
-            recovery = TailRecovery(self._catalog, self._peers, archives, self._directories)
+            recovery = TailRecovery(
+                self._catalog, self._peers, archives, self._directories, self._node_catalogs
+            )
             return await recovery.recover_tails(
                 old_records, may_have_old_disks=self._may_have_old_disks(old_records)
             )
@@ -262,7 +279,11 @@ class _Recovery:
             for name, head in self._catalog.heads.items()
         }
         return {
-            **{k: r.value for k, r in update.records.items() if not k.startswith(keys.ROLLBACKS)},
+            **{
+                k: r.value
+                for k, r in update.records.items()
+                if not k.startswith((keys.ROLLBACKS, keys.HEADS))
+            },
             **{key: msgspec.json.encode(head) for key, head in heads.items()},
             keys.MEMBERS: msgspec.json.encode(members),
             keys.EPOCH: str(epoch).encode(),
@@ -276,6 +297,7 @@ class _Recovery:
         await self._check_preconditions(lost_node_ids, locks)
         old_records = await self._store.read_old_store()
         self._catalog.apply_snapshot(old_records)
+        self._node_catalogs[self._config.node_id].apply_snapshot(old_records)
         old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
         tails = await self._recover_tails(old_records)
         next_versions = [
@@ -283,7 +305,7 @@ class _Recovery:
                 head.next_version,
                 compute_unused_version(head.version, head.published_at, time.time()),
             )
-            for head in self._catalog.heads.values()
+            for head in (*self._catalog.heads.values(), *tails.lost_heads.values())
         ]
         next_versions += [rollback.version + 1 for rollback in self._catalog.rollbacks.values()]
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)

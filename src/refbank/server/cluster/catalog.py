@@ -115,6 +115,8 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     seal: Seal | None = None  # None in a file of release 0.2.0
     members_revision: int | None = None  # at `position`; None from a release before 0.5.0
     lost_revoked_ids: tuple[str, ...] = ()  # only in a node's own file; see Catalog
+    # Earlier sealed catalogs that prove those revocations to a recovery. Only with all records.
+    revocation_proofs: tuple[CatalogUpdate, ...] = ()
 
 
 class Catalog:
@@ -145,9 +147,11 @@ class Catalog:
         self.rates: dict[str, dict[str, float]] = {}
         self.revoked_ids: set[str] = set()  # of this catalog, and of every earlier one on this node
         self.lost_revoked_ids: set[str] = set()  # those that a recovery or a rollback has dropped
+        self._revocation_proofs: tuple[CatalogUpdate, ...] = ()
         if (content := read_checked_file(path)) is not None:
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
             self.revoked_ids = set(update.lost_revoked_ids)
+            self._revocation_proofs = update.revocation_proofs
             self.apply_update(update)
             self._seal = self._verify_update(update)
         self._saved_state, self._saved_revoked_ids = (self.position, self._seal), self.revoked_ids
@@ -220,6 +224,19 @@ class Catalog:
             records=records,
             seal=seal,
             members_revision=self.members_revision,
+            revocation_proofs=self._revocation_proofs if known == (0, 0) else (),
+        )
+
+    def _keep_revocation_proofs(self, new_records: Mapping[str, Record]) -> None:
+        """Keep each sealed catalog that has a revocation which `new_records` lack."""
+        current = CatalogUpdate(
+            position=self.position, after_revision=0, records=self._records, seal=self._seal
+        )
+        self._revocation_proofs = tuple(
+            proof
+            for proof in (*self._revocation_proofs, current)
+            if proof.seal
+            and any(key.startswith(keys.REVOCATIONS) for key in proof.records.keys() - new_records)
         )
 
     def _create_head_statement(self, part_type: PartType) -> HeadStatement:
@@ -333,6 +350,7 @@ class Catalog:
         if (records := self._merge_records(update)) is None:
             return
         is_same_epoch = update.position[0] == self.position[0]
+        self._keep_revocation_proofs(records)
         self._records, self.position, self._seal = records, update.position, None
         if self.has_members_record:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])

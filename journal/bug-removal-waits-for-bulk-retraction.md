@@ -22,3 +22,7 @@ with the tail.
 `test_a_withdrawal_is_recorded_while_the_retraction_is_pending`,
 `test_repeating_a_pending_retraction_alone_gives_it_priority` and
 `test_a_single_retraction_overtakes_whatever_its_clock_and_the_spent_budget`.
+
+**Second reading,** by a reviewer who wrote neither the fix nor the tests: that of the single retraction
+is stricter than its script. Those of the withdrawal did not require that the retraction was still
+deferred in the version that applies the withdrawal; the first now does.

@@ -319,6 +319,17 @@ async def test_a_withdrawal_is_recorded_while_the_retraction_is_pending(nodes, m
     await withdraw_row(node, contribution_id)
     (withdrawal,) = (await node.ingest.read_contribution(contribution_id)).withdrawals
     assert withdrawal.row_indices == (2,)
+    build_draft, tails = publication.Publication._build_draft, {}
+
+    async def record_tail(self, new, **options):
+        draft = await build_draft(self, new, **options)
+        tails[draft.digest] = new
+        return draft
+
+    monkeypatch.setattr(publication.Publication, "_build_draft", record_tail)
+    head = await node.publish_version()
+    assert list_retracted_versions(node) == [0, 2, 0]
+    assert withdrawal in tails[head.digest].withdrawals
 
 
 async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nodes, monkeypatch):

@@ -27,6 +27,7 @@ from refbank.server.cluster.member_announcements import (
     ANNOUNCEMENT_INTERVAL_SECONDS,
     MemberAnnouncer,
 )
+from refbank.server.cluster.orphan_markers import OrphanMarker
 from refbank.server.cluster.own_removal import OwnRemoval, describe_revocation
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
 from refbank.server.cluster.spares import Spare
@@ -297,6 +298,7 @@ class Node:
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
+                run_periodically(OrphanMarker(self.coordinator, self.orphans).update_marker, 1.0),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),

@@ -29,6 +29,7 @@ CREDENTIALS = "credentials/"
 CREDENTIAL_SUBJECTS = "credential-subjects/"  # in lowercase; serializes the check for similar ones
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
 DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found stale, or removed
+ORPHAN_MARKERS = "orphan-markers/"  # by node ID: whether the node holds orphans
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore
 
 TAILS = "tail/"

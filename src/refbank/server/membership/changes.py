@@ -16,6 +16,7 @@ from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.cluster.member_history import encode_member_history
+from refbank.server.cluster.orphan_markers import encode_orphan_marker, may_hold_orphans
 from refbank.server.config import format_etcd_urls
 from refbank.server.etcd.cluster import EtcdCluster
 from refbank.server.rejoin.exchange import ProgressExchange
@@ -91,7 +92,14 @@ class Membership:
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
             snapshot = await self._metadata.transact(
-                reads=[*checked_keys, keys.MEMBER_HISTORY, keys.REMOVED_MEMBERS, keys.PART_TYPES]
+                reads=[
+                    *checked_keys,
+                    keys.MEMBER_HISTORY,
+                    keys.REMOVED_MEMBERS,
+                    keys.PART_TYPES,
+                    keys.EPOCH,
+                    keys.ORPHAN_MARKERS,
+                ]
             )
             members = self.decode_members(snapshot)
             if (changed := await change(members, snapshot)) == members:
@@ -103,6 +111,8 @@ class Membership:
             }
             removed = [m for m in members if m.group is not None and m not in changed]
             puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
+            for added in (m for m in changed if m.group is not None and m not in members):
+                puts |= encode_orphan_marker(added.node_id, has_orphans=False)
             result = await self._metadata.transact(
                 conditions={key: snapshot.get_revision(key) for key in checked_keys}, puts=puts
             )
@@ -238,6 +248,11 @@ class Membership:
             failed, spare = by_id.pop(failed_id, None), by_id.get(spare_id)
             if failed is None or failed.group is None or spare is None or not spare.is_spare:
                 return members  # An earlier request has succeeded.
+            if may_hold_orphans(snapshot.records, failed_id):
+                raise UnavailableError(
+                    f"node {failed_id} may hold orphans, so no spare replaces it; start it, or "
+                    "run `refbank cluster replace-node` if its disk is lost"
+                )
             await self._prepare_removal(members, failed, snapshot, is_replaced=True)
             if await self._exchange.exchange_with_peer(failed) is not None:
                 raise UnavailableError(f"node {failed_id} answers, so it is not replaced")

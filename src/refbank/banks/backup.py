@@ -138,6 +138,7 @@ def list_entry_blobs(
     if entry.digest is None:
         return [], []
     blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
+    blobs.keeps_corrupt_files = True
     try:
         permanent = list(dict.fromkeys(iterate_permanent_blobs(blobs, entry.digest)))
         is_packed = blobs.packs.read_index().find_packed(encode_digests(permanent))

@@ -272,7 +272,7 @@ def run_restore_command(
             ):
                 raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         for entry in remaining.values():
-            list_entry_blobs(directory, entry)  # refuses an incomplete backup before any change
+            list_entry_blobs(directory, entry, verify=True)  # raises before any change
         settings = read_config_file(config, ClientConfig)
         if remaining or revoke or not index.entries:
             credentials = _select_credentials(

@@ -17,7 +17,9 @@ from refbank.cli.options import (
 from refbank.cli.output import format_time, print_json, print_records
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
+from refbank.protocol.ledger import is_contribution_id
 from refbank.protocol.orphans import Orphan
+from refbank.protocol.part_type_ids import get_part_type_name
 
 _BATCH_SIZE = 500  # IDs in one request
 
@@ -48,15 +50,46 @@ def _print_orphans(orphans: Sequence[Orphan], as_json: bool) -> None:
     )
 
 
+def _is_in_ledger(client: Client, part_type: str, contribution_id: str) -> bool:
+    try:
+        client.get_contribution(part_type, contribution_id)
+    except NotFoundError:
+        return False
+    return True
+
+
+def _check_storage_nodes(client: Client, description: str) -> None:
+    """Raise unless every storage node is live, since an absent one may hold the orphans."""
+    nodes = client.get_status().nodes
+    if absent_ids := [n.member.node_id for n in nodes if n.member.group and not n.live]:
+        raise NotFoundError(f"{description} on the reachable nodes; start {', '.join(absent_ids)}")
+
+
 def _select_batches(
-    client: Client, part_type: str, contribution_ids: list[str] | None
+    client: Client, part_type: str, contribution_ids: list[str] | None, *, is_restore: bool
 ) -> list[list[str]]:
-    ids = [item.contribution_id for item in client.list_orphans() if item.part_type == part_type]
-    if unknown_ids := sorted(set(contribution_ids or ()).difference(ids)):
-        raise NotFoundError(f"part_type={part_type!r} has no orphans with the IDs {unknown_ids}")
-    if not ids:
-        raise NotFoundError(f"part_type={part_type!r} has no orphans on the reachable nodes")
-    ids = contribution_ids or ids
+    """Skip what an earlier run of the same command can have handled, and refuse other IDs."""
+    orphans, name = client.list_orphans(), get_part_type_name(part_type)
+    if is_restore:
+        client.get_part_type(name, from_quorum=True)  # raises if it does not exist
+    ids = [item.contribution_id for item in orphans if item.part_type == part_type]
+    absent_ids = sorted(set(contribution_ids or ()).difference(ids))
+    description = f"part_type={part_type!r} has no orphans"
+    if unknown_ids := [
+        key
+        for key in absent_ids
+        if not is_contribution_id(key) or (is_restore and not _is_in_ledger(client, name, key))
+    ]:
+        raise NotFoundError(f"{description} with the IDs {unknown_ids}")
+    if absent_ids or not ids:
+        description += f" with the IDs {absent_ids}" if absent_ids else ""
+        for item in orphans:
+            is_requested = not absent_ids or item.contribution_id in absent_ids
+            if is_requested and part_type == get_part_type_name(item.part_type):
+                raise NotFoundError(f"{description}; pass the listed ID {item.part_type!r}")
+        _check_storage_nodes(client, description)
+        typer.echo(f"note: {description}", err=True)
+    ids = [key for key in contribution_ids or ids if key not in absent_ids]
     return [ids[start : start + _BATCH_SIZE] for start in range(0, len(ids), _BATCH_SIZE)]
 
 
@@ -76,7 +109,7 @@ def restore_orphans(
 ) -> None:
     """Put orphans back into the ledger, with their original receipts and their retractions."""
     with open_client(config) as client:
-        batches = _select_batches(client, part_type, contribution_ids)
+        batches = _select_batches(client, part_type, contribution_ids, is_restore=True)
         orphans = [item for ids in batches for item in client.restore_orphans(part_type, ids)]
     _print_orphans(orphans, as_json)
 
@@ -91,8 +124,8 @@ def discard_orphans(
 ) -> None:
     """Delete orphans for good. Discarding a retraction leaves its vectors in the bank."""
     with open_client(config) as client:
-        batches = _select_batches(client, part_type, contribution_ids)
-        if not yes:
+        batches = _select_batches(client, part_type, contribution_ids, is_restore=False)
+        if batches and not yes:
             question = f"Delete {sum(map(len, batches))} acknowledged orphans for good?"
             typer.confirm(question, abort=True, err=True)
         orphans = [item for ids in batches for item in client.discard_orphans(part_type, ids)]

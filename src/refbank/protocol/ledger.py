@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterable
 from typing import Annotated, Literal
 
@@ -22,6 +23,10 @@ PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 def compute_contribution_id(part_type: str, station_id: str, digest: str) -> str:
     """One station's equal vectors are one contribution, whatever their sequence."""
     return blake3(f"{part_type}/{station_id}/{digest}".encode()).hexdigest(16)
+
+
+def is_contribution_id(text: str) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{32}", text))
 
 
 class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

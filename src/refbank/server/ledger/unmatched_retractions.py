@@ -6,19 +6,18 @@ such a contribution to the tail appends its retraction in the same transaction.
 
 from __future__ import annotations
 
-import re
 from collections.abc import Mapping
 
 import msgspec
 
-from refbank.protocol.ledger import Retraction
+from refbank.protocol.ledger import Retraction, is_contribution_id
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
 
 def may_be_resent(records: Mapping[str, Record], contribution_id: str) -> bool:
     """Return whether the ledger can have lost the ID. `records` covers FIRST_VERSION."""
-    return keys.FIRST_VERSION in records and bool(re.fullmatch("[0-9a-f]{32}", contribution_id))
+    return keys.FIRST_VERSION in records and is_contribution_id(contribution_id)
 
 
 def find_unmatched_retraction(

@@ -65,7 +65,7 @@ class MemberEditor:
         credentials = client.list_credentials()
         self._revoked_node_ids = {c.subject for c in credentials if c.role == "scorer"}
         current = [node.member for node in client.get_status().nodes]
-        cluster.update_roles(current)
+        cluster.update_members(current)
         # After a restore or a recovery, either list can have nodes that the other lacks.
         self.members = {m.node_id: m for m in (*cluster.read_description().members, *current)}
 
@@ -81,12 +81,14 @@ class MemberEditor:
         pending = self.changes.pending
         return pending if pending and pending.arguments == arguments else None
 
-    def find_completed_replacement(self, node_id: str) -> Member | None:
-        member, pending = (
-            self.members.get(self.changes.removed.get(node_id) or ""),
-            self.changes.pending,
-        )
-        return None if node_id in self.members or (pending and pending.member == member) else member
+    def find_replacement(self, node_id: str) -> Member | None:
+        """Return the member that an earlier call, even an interrupted one, added for `node_id`."""
+        pending = self.changes.pending
+        if pending and pending.replaced and pending.replaced.node_id == node_id:
+            return self.members.get(pending.member.node_id)
+        if node_id in self.members:
+            return None
+        return self.members.get(self.changes.removed.get(node_id) or "")
 
     def _choose_node_id(self) -> str:
         used_ids = {*self.members, *self.changes.removed, *self._revoked_node_ids}

@@ -25,7 +25,7 @@ from refbank.deployment.topology import (
     is_loopback_host,
     parse_address,
 )
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.layout_rules import (
     MIN_REDUNDANT_NODE_COUNT,
     count_group_nodes,
@@ -138,6 +138,13 @@ def _plan_replacement(
     return Addition(arguments=arguments, member=editor.plan_member(spec, old), replaced=old)
 
 
+def _matches_arguments(member: Member, address: str | None, node_id: str | None) -> bool:
+    url = urlsplit(member.url)
+    spec = parse_address(address or url.netloc)
+    has_address = spec.host == url.hostname and spec.port in (None, url.port)
+    return has_address and node_id in (None, member.node_id)
+
+
 @application.command("replace-node")
 def replace_node(
     node_id: NodeIdArgument,
@@ -151,10 +158,18 @@ def replace_node(
 ) -> None:
     """Remove a node, and add a new one with the same roles, site and group."""
     with open_member_editor(directory, config) as editor:
-        if (member := editor.find_completed_replacement(node_id)) is None:
-            editor.add_member(addition := _plan_replacement(editor, node_id, address, new_node_id))
-            editor.finish_addition()
+        addition = editor.changes.pending
+        if (member := editor.find_replacement(node_id)) is None:
+            addition = _plan_replacement(editor, node_id, address, new_node_id)
             member = addition.member
+        elif not _matches_arguments(member, address, new_node_id):
+            raise ConflictError(
+                f"node {node_id} is already replaced by {member.node_id} at {member.url}; to "
+                f"change its address or ID, run `refbank cluster replace-node {member.node_id}`"
+            )
+        if addition is not None and addition.member == member:
+            editor.add_member(addition)
+            editor.finish_addition()
     _print_addition(editor.cluster, member, as_json)
 
 
@@ -212,13 +227,17 @@ def recover_metadata(
 @application.command("mark-stale")
 def mark_node_stale(
     config: Annotated[Path, typer.Option("--config", "-c", help="node.toml of a stopped node.")],
+    abandon_recovery: Annotated[
+        bool,
+        typer.Option("--abandon-recovery", help="Accept a disk that has not run since `recover`."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Make a node whose disk was restored catch up before it votes. No data is deleted."""
     from refbank.deployment.restored_disks import mark_disk_stale
 
     node_config = read_node_config(config)
-    asyncio.run(mark_disk_stale(node_config))
+    asyncio.run(mark_disk_stale(node_config, abandon_recovery=abandon_recovery))
     if as_json:
         print_json({"marked_node_id": node_config.node_id})
     else:

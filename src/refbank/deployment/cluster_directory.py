@@ -195,10 +195,15 @@ class ClusterDirectory:
         members = [member for member in description.members if member.node_id != node_id]
         self._write_members(members)
 
-    def update_roles(self, current_members: Sequence[Member]) -> None:
-        """Record the roles that the running cluster has assigned to spares."""
+    def update_members(self, current_members: Sequence[Member]) -> None:
+        """Record the roles of promoted spares, and the removed members that a restore revived."""
         description, current = self.read_description(), {m.node_id: m for m in current_members}
         members = [current.get(member.node_id, member) for member in description.members]
+        members += [
+            member
+            for member in current_members
+            if member not in members and self.get_config_path(member.node_id).exists()
+        ]
         if tuple(members) != description.members:
             self._write_members(members)
 

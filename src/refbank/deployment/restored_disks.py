@@ -16,7 +16,7 @@ from refbank.server.rejoin.state import STATE_FILE_NAME, StateFile
 from refbank.system.files import check_file_owner, lock_directory, sync_directory
 
 
-async def mark_disk_stale(config: NodeConfig) -> None:
+async def mark_disk_stale(config: NodeConfig, *, abandon_recovery: bool = False) -> None:
     """The node then catches up before it votes or scores. Only a cache is deleted."""
     check_file_owner(config.data_directory / STATE_FILE_NAME)
     with lock_directory(config.data_directory, "node"):
@@ -24,10 +24,12 @@ async def mark_disk_stale(config: NodeConfig) -> None:
             discard_cluster_state(config)
             return
         state = StateFile(config.data_directory, config.node_id, has_marker=False).state
-        if state.progress and state.progress.epoch and state.progress.counter == 1:
+        has_recovery = state.progress and state.progress.epoch and state.progress.counter == 1
+        if has_recovery and not abandon_recovery:
             raise ConflictError(
                 f"data_directory={config.data_directory} holds the result of `refbank cluster "
-                "recover`; mark only the other nodes"
+                "recover`; mark only the other nodes, or pass --abandon-recovery if this disk is "
+                "from a snapshot or another node has been recovered since"
             )
         await _clear_progress(config)
 

@@ -178,6 +178,9 @@ class Node:
         self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)
+        self._orphan_marker = OrphanMarker(
+            self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
+        )
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.catalog, self.archives, config.node_id)
@@ -298,7 +301,7 @@ class Node:
                 run_periodically(self.archives.maintain_archives, 2.0, changed),
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
-                run_periodically(OrphanMarker(self.coordinator, self.orphans).update_marker, 1.0),
+                run_periodically(self._orphan_marker.update_marker, 1.0),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),

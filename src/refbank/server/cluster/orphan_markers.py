@@ -3,18 +3,15 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Mapping
-from typing import TYPE_CHECKING
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sized
 
 import msgspec
 
+from refbank.protocol.messages import Problem
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch
+from refbank.server.cluster.coordinator import Coordinator
 from refbank.storage.metadata import Record
-
-if TYPE_CHECKING:
-    from refbank.server.cluster.coordinator import Coordinator
-    from refbank.server.ingest.orphans import Orphans
 
 logger = logging.getLogger(__name__)
 
@@ -31,19 +28,26 @@ def may_hold_orphans(records: Mapping[str, Record], node_id: str) -> bool:
 
 
 class OrphanMarker:
-    def __init__(self, coordinator: Coordinator, orphans: Orphans) -> None:
-        self._coordinator, self._orphans = coordinator, orphans
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        list_problems: Callable[[], Iterable[Problem]],
+        find_orphans: Callable[[], Awaitable[Sized]],
+    ) -> None:
+        """`list_problems` reports this node's known orphans; `find_orphans` searches its disk."""
+        self._coordinator = coordinator
+        self._list_problems, self._find_orphans = list_problems, find_orphans
         self._recorded: tuple[int, bool] | None = None  # the epoch, and the marker's value
 
     async def update_marker(self) -> None:
         """Write this node's marker if it is outdated. Only a complete search clears it."""
         coordinator, member = self._coordinator, self._coordinator.peers.member
-        epoch, has_orphans = coordinator.catalog.position[0], any(self._orphans.list_problems())
+        epoch, has_orphans = coordinator.catalog.position[0], any(self._list_problems())
         if self._recorded == (epoch, has_orphans) or not coordinator.peers.list_admitted([member]):
             return
         result = await coordinator.transact(reads=[keys.EPOCH, keys.ORPHAN_MARKERS])
         if is_marked := may_hold_orphans(result.records, member.node_id):
-            has_orphans = bool(await self._orphans.find_own_orphans())
+            has_orphans = bool(await self._find_orphans())
         if has_orphans != is_marked:
             puts = encode_orphan_marker(member.node_id, has_orphans=has_orphans)
             await coordinator.transact(puts=puts)

@@ -4,6 +4,9 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 
 | Lead | Outcome |
 | --- | --- |
+| A restarted station with a replica accepts the old head of a node that is marked as stale | No bug. On real processes, that node answered 503 and the station judged no part |
+| `orphans discard`, `foreign_node`, `etcd_failing`, unmatched retractions, step 4 of a restore, `--undelete` with `--skip`, and `--new-group` may not work as written | No bug. Each was followed on real processes |
+| Expired certificates cannot be renewed as written | Reproduced: the rolling restart waits for the first node, which is not `up` while its peers' certificates are expired. The procedure now restarts all of them |
 | After `restore --undelete`, the warning names the newest backup's time | Fixed: `test_the_warning_after_an_undeletion_names_the_time_of_that_copy` |
 | An `add-node` whose response is lost leaves a member that `remove-node` does not know | [Fixed](bug-membership-commands-cannot-resume.md) |
 | With a company's `ca.crt` in the directory, `add-node` signs with the wrong key | Fixed there: refused before any change |
@@ -33,4 +36,4 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | `backup`, `cluster recover`, `renew-certificates`, both steps of `rotate-secret` | After each file; this found [one bug](bug-interrupted-rotation-keeps-old-secret.md) |
 | `restore` | After the first change at each endpoint and path |
 | `review reject --retract-recent`, `credential create` | Between their steps |
-| `cluster up`, `down`, `mark-stale`, `orphans restore` and `discard` | Nowhere. Read: each step is idempotent. With explicit IDs, a repeated `orphans` command names those that are done, and fails |
+| `cluster up`, `down`, `mark-stale`, `orphans restore` and `discard` | Nowhere. Read: each step is idempotent. A repeated `orphans` command [has a test](bug-repeated-orphans-command-fails.md) |

@@ -27,6 +27,10 @@ the limit 2. Good parts: 300 and 100; faults: 20 each; variants: 8 each.
 stopped no frame that the existing checks pass, for any of eight faults and either extractor. Those
 frames lie within the good parts' range in every column.
 
+**Slow drift** does not escape the shift check, whose reference is fixed. A gain of the ResNet-50
+features that moved to 0.5 or 1.5 was reported at a change of 6.5% over 200 parts, and of 4% over 5,000.
+Without drift, nothing was reported.
+
 **Attempt at approvals: kept in part.** An uncalibrated station now compares a batch with its earlier
 ones of that size, from the tenth since its opening. A calibrated one also checks large batches that are
 not whole parts. Either holds a batch whose spread is below 0.4 of the usual one, as for constant

@@ -150,6 +150,11 @@ def test_a_young_bank_that_a_small_capacity_has_filled_is_refused(line, seed):
     check_refusal(line, Mixture("clustered", 0, seed), 48_000, 2000, 99)
 
 
+@pytest.mark.xfail(strict=True, reason="so few parts cover each other little better than the bank")
+def test_nine_calibration_parts_show_a_bank_of_one_overlapping_part(line):
+    check_refusal(line, Mixture("overlapping", 0, 71), 800, 1_000_000, 9)
+
+
 def check_refusal(line, mixture, patch_count, capacity, part_count):
     line.client.create_part_type(line.part_type, dimension=DIMENSION, capacity=capacity)
     line.publish_vectors(mixture.sample_patches(patch_count, 0, 0))

@@ -1,7 +1,7 @@
 """Spreads the tasks of a merge tree over the storage group.
 
-A node holds a task for as long as it answers heartbeats. After that the task runs elsewhere;
-tasks are deterministic and their outputs content-addressed, so a duplicate is harmless.
+A task runs elsewhere if its node stops answering heartbeats, and also on the merger once that is
+idle. Tasks are deterministic and their outputs content-addressed, so a duplicate is harmless.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ from collections.abc import Callable
 import msgspec
 
 from refbank.banks.tasks import MergeTask, TaskTree
-from refbank.concurrency import gather_or_cancel
+from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import OverloadedError, RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import Member
@@ -24,6 +24,7 @@ from refbank.server.workers.pool import WorkerPool
 
 # Another node must first load the whole bank, which costs more than a tree that takes this long.
 _LOCAL_SECONDS = 15.0
+_REMOTE_WAIT_SECONDS = 30.0  # before an idle merger also runs another node's task
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +64,13 @@ class TreeRunner:
         trigger_failpoint("merge-after-task")
         return output
 
+    async def _run_remote_task(self, archive: Archive, member: Member, request: TaskRequest) -> str:
+        path = f"/internal/part-types/{archive.name}/merge-tasks"
+        output = (await self._peers.call_peer(member, "POST", path, message=request)).decode()
+        await archive.collector.protect_blobs([output], request.head_version)
+        await archive.fetcher.fetch_blobs([output], member.node_id)
+        return output
+
     async def run_tree(
         self,
         archive: Archive,
@@ -81,19 +89,27 @@ class TreeRunner:
                 _LOCAL_SECONDS if bank_blobs else 0.0, slots.release
             )
 
+        async def wait_for_remote_task(member: Member, request: TaskRequest) -> str:
+            attempts = [asyncio.create_task(self._run_remote_task(archive, member, request))]
+            try:
+                while not (await asyncio.wait(attempts, timeout=_REMOTE_WAIT_SECONDS))[0]:
+                    if not running[own]:
+                        attempts.append(asyncio.create_task(dispatch_task(request)))
+                        break
+                finished, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+                if not attempts[0].done() and member in executors:
+                    executors.remove(member)
+                return finished.pop().result()
+            finally:
+                await cancel_tasks(attempts)
+
         async def dispatch_task(request: TaskRequest) -> str:
             member = min(executors, key=running.__getitem__)
             running[member] += 1
             try:
                 if member == own:
                     return await self.run_task(archive, request)
-                path = f"/internal/part-types/{archive.name}/merge-tasks"
-                output = (
-                    await self._peers.call_peer(member, "POST", path, message=request)
-                ).decode()
-                await archive.collector.protect_blobs([output], head_version)
-                await archive.fetcher.fetch_blobs([output], member.node_id)
-                return output
+                return await wait_for_remote_task(member, request)
             except RefbankError as error:
                 if member == own:
                     raise

@@ -64,6 +64,12 @@ async def test_a_single_retraction_overtakes_whatever_its_clock_and_the_spent_bu
     assert budget.deferred_count == 1
 
 
+async def test_a_single_retraction_overtakes_a_newer_one_that_exceeds_the_budget():
+    budget = RetractionBudget(50)
+    assert await select_ids(budget, {1: 1.0, 9: 2.0}) == [1]
+    assert budget.deferred_count == 1
+
+
 @pytest.fixture
 def deferring_client(tmp_path):
     with LocalCluster(tmp_path, environment={"REFBANK_UNBOUNDED_MERGE_SECONDS": "0"}) as cluster:
@@ -294,6 +300,18 @@ async def test_an_upload_is_published_before_a_slow_withdrawal_which_stays(nodes
     assert entry.row_indices == (2,)
     await node.publish_version()
     assert (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records == {}
+
+
+@pytest.mark.timeout(120)
+async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
+    await retract_beyond_budget(nodes[0], monkeypatch, 0)
+    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    await publish_during_endless_removal(nodes[0])
+    with pytest.raises(errors.OverloadedError, match="slow retraction"):
+        await nodes[1].submit_rows(4)  # This node has not polled the new head.
+    await nodes[1].submit_rows(3)  # a resend
+    await nodes[0].publish_version()
+    await nodes[1].submit_rows(4)
 
 
 async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, monkeypatch):

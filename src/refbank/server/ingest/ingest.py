@@ -273,6 +273,14 @@ class Ingest:
                 assert reason is not None
                 await self.held_writer.hold_upload(snapshot, upload_keys, upload, vectors, reason)
                 continue
+            # The polled backlog lags, and one more upload would interrupt the removals again.
+            if (
+                head := decode_head(snapshot.records, self._name)
+            ) and head.has_interrupted_removals:
+                raise OverloadedError(
+                    f"part_type={self._name!r} is merging a slow retraction or withdrawal; "
+                    "retry later"
+                )
             if blob is None:
                 await self._backlog.admit_upload(
                     archive, upload.station_id, upload.contribution_id, vectors

@@ -94,7 +94,11 @@ class RetractionBudget:
         if not pending or 3 * vector_count <= self.limit:  # the cost of retracting everything
             return selected + [item for item, _ in pending]
         costs = await estimate_costs(table[[index for _, index in pending]])
-        for position, ((item, _), cost) in enumerate(zip(pending, costs, strict=True)):
+        queue = sorted(  # A split single retraction would block the others for many versions.
+            ((item, cost) for (item, _), cost in zip(pending, costs, strict=True)),
+            key=lambda pair: pair[0].contribution_id not in ranks or pair[1] > self.limit,
+        )
+        for position, (item, cost) in enumerate(queue):
             is_single = item.contribution_id in ranks
             spent_count = self.single_count if is_single else self.spent_count
             total = spent_count + cost
@@ -103,7 +107,7 @@ class RetractionBudget:
             else:
                 is_affordable = spent_count == 0 or total <= self.limit
             if not is_affordable:
-                self.deferred += tuple(item for item, _ in pending[position:])
+                self.deferred += tuple(item for item, _ in queue[position:])
                 break
             part, applied_cost = None, cost
             if cost > self.limit and split_retraction is not None:

@@ -16,7 +16,9 @@ from refbank.banks.tasks import Leaf, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
 from refbank.coreset.repair import hash_vectors
 from refbank.protocol.manifests import Manifest
-from refbank.search import ExactIndex, compile_kernels, search_indexes
+from refbank.search import ExactIndex, compile_kernels, prepare_indexes, search_indexes
+from refbank.search.cpu.indexing.strata import compute_norms
+from refbank.search.cpu.scaling import MAX_TINY_PATCH_NORM
 from refbank.vectors import Vectors
 
 _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
@@ -57,8 +59,9 @@ class _Sample:
         own_ids = np.arange(len(shuffled_rows)) + self.id_ranges[blob][0]
         own_ids[own_ids >= self.id_ranges[blob][1]] = -1
         # The first search for a tiny row builds scaled indexes, which a merge amortizes.
-        smallest_row = shuffled_rows[[np.abs(shuffled_rows).max(axis=1).argmin()]]
-        search_indexes([self.bank_index, self.upload_index], smallest_row)
+        if compute_norms(shuffled_rows).min() < MAX_TINY_PATCH_NORM:
+            prepare_indexes([self.bank_index])
+            prepare_indexes([self.upload_index])
         started_at = time.thread_time()
         search_indexes([self.bank_index], shuffled_rows)
         search_indexes([self.upload_index], shuffled_rows, excluded_row_ids=own_ids)

@@ -1,9 +1,11 @@
 """Membership commands validate first, and can be run again after an interruption at any step."""
 
+import contextlib
 import itertools
 import shutil
 import socket
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +16,7 @@ from refbank.deployment.processes import NodeProcess
 from refbank.protocol.config_files import read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.server.config import read_node_config
+from refbank.server.rejoin.state import StateFile
 from refbank.system.files import AtomicFile
 from refbank.testing import LocalCluster
 
@@ -155,6 +158,37 @@ def test_a_member_that_the_directory_lacks_is_removed(cli, cluster):
     cluster.directory.remove_member("node-1")
     cli.read_text("cluster", "remove-node", "node-1")
     assert list_node_ids(cluster) == ["node-0"]
+
+
+def test_a_member_that_a_restore_brought_back_returns_to_the_directory(cli, cluster):
+    cli.read_text("cluster", "add-node", "--no-storage")
+    cluster.directory.remove_member("node-1")
+    cli.read_text("cluster", "remove-node", "node-2")
+    assert [*cli.read_json("cluster", "renew-certificates")["expires_at"]] == ["node-0", "node-1"]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_a_repeated_replacement_refuses_other_arguments(cli, cluster, is_interrupted):
+    arguments = ("cluster", "replace-node", "node-1")
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(Interruption):
+        if is_interrupted:
+            patch.setattr(ClusterDirectory, "add_node_bundle", Mock(side_effect=Interruption))
+        cli.read_text(*arguments)
+    for correction in (["localhost"], ["127.0.0.1", "--node-id", "other"]):
+        assert "already replaced by node-2" in cli.read_error(*arguments, *correction)
+    assert cli.read_json(*arguments, "--node-id", "node-2")["member"]["node_id"] == "node-2"
+    assert list_node_ids(cluster) == ["node-0", "node-2"]
+
+
+def test_an_unstarted_recovery_is_marked_stale_only_on_request(cli, cluster):
+    cli.read_text("part-type", "create", "door")
+    cluster.close()
+    config = ("-c", cluster.get_config_path(0))
+    cli.read_text("cluster", "recover", "--yes", *config)
+    assert "--abandon-recovery" in cli.read_error("cluster", "mark-stale", *config)
+    cli.read_text("cluster", "mark-stale", "--abandon-recovery", *config)
+    state = StateFile(cluster.get_data_directory(0), "node-0", has_marker=False).state
+    assert state.progress is None
 
 
 def test_every_text_file_may_have_a_bom_and_crlf(cli):

@@ -8,7 +8,7 @@ import pytest
 
 from refbank.banks.backup import open_backup_blobs, read_backup_index, write_backup_index
 from refbank.banks.segments import read_segment, write_segment
-from refbank.banks.store import read_manifest
+from refbank.banks.store import read_ledger_chunk, read_manifest
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
 from refbank.testing import LocalCluster
@@ -71,3 +71,19 @@ def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
         result = cluster.create_client().score_patches("door", create_rows(200, 0))
         assert result.distances.max() == 0
         cli.read_text("verify", "door", "-c", cluster.client_config_path)
+
+
+def test_a_corrupt_blob_is_refused_before_any_change(cli, client):
+    client.create_part_type("hood")
+    cli.read_text("backup", directory := Path("backup"))
+    blobs, head = open_backup_blobs(directory, "door"), client.get_manifest("door")
+    (entry,) = read_ledger_chunk(blobs, client.get_manifest("door", 1).ledger).entries
+    with LocalCluster("new", 1) as cluster:
+        arguments = ("restore", directory, "-c", cluster.client_config_path)
+        for digest in (entry.contribution.blob, head.digest):
+            blobs.get_path(digest).write_bytes(b"corrupt")
+            assert digest in cli.read_error(*arguments)
+            assert blobs.get_path(digest).read_bytes() == b"corrupt"
+            assert cluster.create_client().list_part_types() == []
+        cli.read_text(*arguments, "--skip", "door")
+        assert [item.name for item in cluster.create_client().list_part_types()] == ["hood"]

@@ -1,0 +1,104 @@
+"""Orphans stay within the operator's reach, and the commands for them can be repeated."""
+
+import shutil
+
+import pytest
+
+from refbank.testing import LocalCluster, NodeSpec
+from refbank.testing.waiting import wait_until
+
+pytestmark = pytest.mark.timeout(900)
+
+LIMIT = {"timeout_seconds": 240}
+
+
+@pytest.fixture
+def cluster(cli):
+    """Three voters, and the stopped spare node-3."""
+    nodes = [NodeSpec()] * 3 + [NodeSpec(storage=False, scoring=False)]
+    overrides = {"replacement_delay_seconds": 10}
+    with LocalCluster(
+        "refbank-cluster", metadata="etcd", nodes=nodes, config_overrides=overrides
+    ) as cluster:
+        cluster.stop_node(3)
+        yield cluster
+
+
+@pytest.fixture
+def orphan_ids(cli, cluster, create_rows):
+    """The contributions that a recovery has lost, and that only the stopped node-2 holds."""
+    client = cluster.create_client()
+    client.create_part_type("door", 16, 1000, **LIMIT)
+    catalog_path = cluster.get_data_directory(0) / "catalog"
+    wait_until(lambda: b"part-types/door" in catalog_path.read_bytes(), **LIMIT)
+    cluster.stop_node(0)
+    receipts = [
+        client.submit_contribution(
+            "door", create_rows(10, seed), station_id="s", sequence=seed, skip_review=True, **LIMIT
+        )
+        for seed in range(3)
+    ]
+    for index in (1, 2):
+        cluster.stop_node(index)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
+    for index in (0, 1):
+        cluster.start_node(index)
+    return [receipt.contribution_id for receipt in receipts]
+
+
+def wait_until_listed(client, expected_ids):
+    wait_until(
+        lambda: {orphan.contribution_id for orphan in client.list_orphans()} == set(expected_ids),
+        **LIMIT,
+    )
+    wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:3]), **LIMIT)
+
+
+def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
+    client = cluster.create_client()
+    assert "start node-2" in cli.read_error("orphans", "restore", "door")
+    cluster.start_node(2)
+    wait_until_listed(client, orphan_ids)
+    assert "no orphans with" in cli.read_error("orphans", "restore", "door", "0" * 32)
+    assert "does not exist" in cli.read_error("orphans", "restore", "dor")
+    commands = [
+        ("restore", "door", orphan_ids[0]),
+        ("discard", "door", orphan_ids[1], "--yes"),
+        ("restore", "door"),
+    ]
+    for arguments, expected_id in zip(commands, orphan_ids, strict=True):
+        (orphan,) = cli.read_json("orphans", *arguments)
+        assert orphan["contribution_id"] == expected_id
+        assert cli.read_json("orphans", *arguments) == []
+    assert cli.read_json("orphans", "discard", "door") == []
+    assert client.list_orphans() == []
+
+
+def test_a_spare_replaces_only_a_node_without_orphans(cluster, orphan_ids):
+    client = cluster.create_client()
+
+    def is_replaced():
+        return "node-2" not in [node.member.node_id for node in client.get_status(**LIMIT).nodes]
+
+    def count_refusals():
+        return cluster.get_log_path(3).read_text().count("node-2 may hold orphans")
+
+    def check_refusal():
+        wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:2]), **LIMIT)
+        refusal_count = count_refusals()
+        cluster.start_node(3)
+        wait_until(lambda: count_refusals() > refusal_count or is_replaced(), **LIMIT)
+        assert not is_replaced()
+        cluster.stop_node(3)
+        cluster.start_node(2)
+        wait_until_listed(client, orphan_ids)
+
+    check_refusal()  # The node has been down since the recovery.
+    cluster.stop_node(2)
+    check_refusal()  # It has reported its orphans.
+    client.restore_orphans("door", orphan_ids)
+    wait_until(lambda: "has_orphans=False" in cluster.get_log_path(2).read_text(), **LIMIT)
+    cluster.stop_node(2)
+    cluster.start_node(3)
+    wait_until(is_replaced, **LIMIT)

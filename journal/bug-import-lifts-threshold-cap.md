@@ -20,7 +20,12 @@ old index for each removal. The cap may be lower than that of an old PC that ski
 
 **Failed attempt.** Scoring only the 12 largest and latest removals missed a small, early one
 (`test_an_import_finds_the_cap_before_a_small_and_early_retraction`). Not examined: a radius that rises
-by under 1% in each of many versions, and the earlier of two withdrawals from one contribution.
+by under 1% in each of many versions.
+
+**Split retractions** were missed, as an independent tester of merging found: a record names only the
+last version, and the import gave 0.076 instead of 0.025. The import now also scores the version before
+each rise of `retraction_gap`, which every part and every withdrawal causes
+(`test_import_finds_the_cap_before_the_first_part_of_a_split_retraction`).
 
 **Test.** `test_an_import_keeps_the_cap_that_was_reached_after_the_export` in
 `tests/station/test_accepted_parts.py`.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.testing import LocalCluster
 
 
 @pytest.fixture
@@ -54,6 +55,31 @@ def test_import_does_not_lift_the_threshold_cap(line):
         calibration = station.import_calibration(path)
     assert (calibration.version, calibration.needs_recalibration) == (version, True)
     assert calibration.threshold == pytest.approx(1.05 * threshold)
+
+
+def test_import_finds_the_cap_before_the_first_part_of_a_split_retraction(
+    clientless_line, tmp_path
+):
+    line, path = clientless_line, tmp_path / "saved.zip"
+    environment = {"REFBANK_UNBOUNDED_MERGE_SECONDS": "0"}
+    with LocalCluster(tmp_path / "cluster", 1, environment=environment) as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type(capacity=300_000)
+        line.publish_vectors(line.sample_patches(400))
+        vectors = np.concatenate(
+            [line.sample_patches(4000), line.sample_patches(260_000, offset=2)]
+        )
+        with line.open_station() as station:
+            station.calibrate_threshold(parts := line.sample_parts(19), 0.05)
+            station.export_calibration(path)
+            version = line.publish_vectors(vectors)
+            threshold = station.calibrate_threshold(parts, 0.05).threshold
+        receipt = line.client.list_contributions(line.part_type)[-1].receipt
+        assert line.retract_contribution(receipt) > version + 1
+        with line.open_station(directory_name="replacement") as station:
+            calibration = station.import_calibration(path)
+    assert calibration.threshold == pytest.approx(1.05 * threshold)
+    assert calibration.needs_recalibration
 
 
 def test_known_defect_that_passes_by_now_still_stops_passes(line, export_path):

@@ -30,5 +30,7 @@ def list_versions_before_removals(
         older.version
         for newer, older in itertools.pairwise(manifests)
         if older.coverage_radius < _MAX_RADIUS_RATIO * newer.coverage_radius
+        # A record names only the last version of a split retraction, or of several withdrawals.
+        or older.retraction_gap < newer.retraction_gap
     }
     return sorted(number for number in numbers if after_version < number < version)

@@ -17,7 +17,8 @@ new ID, where no reply can be lost.
 The first fix knew only removals that a sync had adopted. A tester of the clients approved a part
 again between an administrator's withdrawal and that sync, and got the withdrawn ID. The check now
 also reads the retraction log, so that part is a new batch, listed as a copy like one from Python:
-`test_an_approval_after_an_administrators_withdrawal_is_a_new_batch`.
+`test_an_approval_after_an_administrators_withdrawal_is_a_new_batch`. Its repetitions were stored
+again until the check took the newest equal batch, not the withdrawn one.
 
 **Cost.** One hash of each body.
 

@@ -15,3 +15,9 @@ withdrawal's version before it searches and sends.
 **Cost.** In those cases a sync waits for one publication, or is incomplete and repeated.
 
 **Test.** `test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy`.
+
+**Retractions** had the same fault, which a tester of this fix showed: a sync before the retraction's
+version sent 12 of 12 copies, after an outage and on a replacement PC. That sync now waits too. A
+retraction that empties the bank gave every row a novelty of 0, so only equal patches counted as
+copies; its other rows now stand in for the bank. The tests are
+`test_retraction_of_unscored_rows_quarantines_their_copy` and the one after it.

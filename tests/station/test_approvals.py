@@ -135,6 +135,7 @@ def test_an_approval_after_an_administrators_withdrawal_is_a_new_batch(line):
         assert station.add_approved_patches(part, deduplicate=True) == 1
         line.client.withdraw_approval(line.part_type, 0, reason="a scratch")
         line.wait_until(lambda: station.add_approved_patches(part, deduplicate=True) == 2)
+        assert station.add_approved_patches(part, deduplicate=True) == 2
         line.sync_station(station)
         state = station.get_state()
         assert (state.withdrawn_batch_ids, state.incomplete_batch_ids) == ([1], [2])

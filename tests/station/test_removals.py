@@ -15,6 +15,7 @@ from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.withdrawals import RowSelection
 from refbank.station.contributions import delivery, withdrawals
 from refbank.station.contributions.quarantine import Neighborhood
+from refbank.station.part_type_client import PartTypeClient
 
 DIMENSION, PATCH_COUNT = 128, 40
 SMALL_BUDGET_BYTES = 300_000
@@ -214,6 +215,53 @@ def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(
         station.withdraw_batch(batch_id)
         line.settle_stations(station)
         assert count_bank_rows(line, part, copy) == [0, 0]
+        assert station.get_state().incomplete_batch_ids == [copy_id]
+
+
+@pytest.mark.parametrize("directory_name", ["s1", "new"])
+def test_retraction_of_unscored_rows_quarantines_their_copy(line, monkeypatch, directory_name):
+    """Until the station waits for the retraction, it scores on the version that has the rows."""
+
+    def fail_request(*_, **__):
+        raise errors.UnavailableError("no node answered")
+
+    def score_on_floor(bank, patches, version=None, excluded_ids=None):
+        version = version or line.client.get_floor(line.part_type)[0]
+        return bank.score_patches(
+            patches, version=version, excluded_ids=excluded_ids, priority="background"
+        )
+
+    part = 10 + create_part(0, 12)
+    copy = part + 1.2 * create_part(1, 12)
+    submit_contribution = functools.partial(line.client.submit_contribution, skip_review=True)
+    monkeypatch.setattr(line.client, "submit_contribution", submit_contribution)
+    with line.open_station() as station:
+        station.add_approved_patches(part)
+        with monkeypatch.context() as patch:
+            patch.setattr(delivery.Delivery, "reconcile_ledger", fail_request)
+            assert station.sync_contributions() == []
+        (receipt,) = line.sync_station(station)
+    monkeypatch.setattr(PartTypeClient, "score_background_patches", score_on_floor)
+    with line.open_station(directory_name=directory_name, scoring="cluster") as station:
+        copy_id = station.add_approved_patches(copy)
+        line.client.retract_contribution(line.part_type, receipt.contribution_id, reason="r")
+        line.settle_stations(station)
+        assert count_bank_rows(line, part, copy) == [0, 0]
+        assert station.get_state().incomplete_batch_ids == [copy_id]
+
+
+def test_retraction_that_empties_the_bank_quarantines_a_copy(line):
+    (record,) = line.client.list_contributions(line.part_type)
+    line.retract_contribution(record.receipt)
+    part = create_part(0)
+    with line.open_station() as station:
+        station.add_approved_patches(part)
+        (receipt,) = line.sync_station(station)
+        copy_id = station.add_approved_patches(part + 0.1)
+        station.add_approved_patches(create_part(1))
+        line.retract_contribution(receipt)
+        line.settle_stations(station)
+        assert count_bank_rows(line, part + 0.1, create_part(1)) == [0, PATCH_COUNT]
         assert station.get_state().incomplete_batch_ids == [copy_id]
 
 

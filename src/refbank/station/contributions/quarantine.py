@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 from collections.abc import Collection
 
 import numpy as np
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 from refbank.errors import NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord
-from refbank.search import ExactIndex
+from refbank.search import ExactIndex, search_indexes
 from refbank.station.contributions.outbox import (
     Fingerprints,
     Outbox,
@@ -31,15 +30,18 @@ COPY_RADIUS_SHARE = 0.5
 def measure_novelties(
     bank: PartTypeClient, vectors: Vectors, record: ContributionRecord | None
 ) -> Distances:
-    """Return each row's distance to the bank without that row, or 0 if the bank is empty."""
+    """Return each row's distance to the bank without that row."""
     novelties, first_id = np.zeros(len(vectors)), record.first_vector_id if record else None
-    with contextlib.suppress(NotFoundError):
+    try:
         for start in range(0, len(vectors), REQUEST_PATCH_COUNT):
             indices = np.arange(start, min(start + REQUEST_PATCH_COUNT, len(vectors)))
             excluded_ids = None if first_id is None else first_id + indices
             novelties[indices] = bank.score_background_patches(
                 vectors[indices], None, excluded_ids
             ).distances
+    except NotFoundError:  # The other rows stand in for the empty bank.
+        indexes, own_ids = [ExactIndex.build(vectors)], np.arange(len(vectors))
+        return search_indexes(indexes, vectors, excluded_row_ids=own_ids)[0]
     return novelties
 
 

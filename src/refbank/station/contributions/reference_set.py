@@ -124,13 +124,13 @@ class ReferenceSet:
         return batch_id
 
     def find_intact_batch(self, digest: bytes) -> int | None:
-        """Return the stored batch with `digest`, unless any of its patches is quarantined."""
+        """Return the newest stored batch with `digest` that has no quarantined patch."""
         rows = self._database.run_query(
             "SELECT batch_id FROM batch_digests JOIN batches USING (batch_id) "
             "WHERE digest = ? AND NOT is_quarantined EXCEPT SELECT * FROM incomplete_batches",
             digest,
         )
-        return int(rows[0][0]) if rows else None
+        return int(max(rows)[0]) if rows else None
 
     def read_approval(self, batch_id: int) -> Approval:
         """A batch from release 0.3.0 has no time. One evicted before 0.5.0 has only its ID."""

@@ -88,6 +88,12 @@ class Retractions:
             return self._outbox.read_all_vectors(entry), None
         return vectors, record
 
+    def _wait_for_publication(self, record: ContributionRecord | None) -> None:
+        """Make later scores use a version without its rows, which hide each other's novelty."""
+        if record is not None and record.retraction is not None:
+            bank, contribution_id = self._bank, record.receipt.contribution_id
+            bank.client.wait_until_retracted(bank.part_type, contribution_id, bank.timeout_seconds)
+
     def quarantine_entries(self, entries: list[OutboxEntry], *, is_rejected: bool = False) -> None:
         """Each group reads all stored patches once, and a bulk retraction has many entries."""
         group: list[OutboxEntry] = []
@@ -109,8 +115,9 @@ class Retractions:
             logger.warning("sequence=%d is %s: quarantining %s", entry.sequence, cause, own_ids)
             vectors, record = self._read_rows(entry)
             if vectors is not None:
-                # Until the retraction is published, the rows hide each other's novelty in the bank.
                 stored = self._quarantine.read_stored_novelties(vectors, entry.batch_ids)
+                if not stored.all():
+                    self._wait_for_publication(record)
                 rows.append(vectors)
                 novelties.append(np.maximum(measure_novelties(self._bank, vectors, record), stored))
         if rows:
@@ -164,6 +171,7 @@ class Retractions:
             # The normal rows of an old retraction must not quarantine a new disk's patches.
             is_old = contribution.was_retracted_at_discovery
             radius = 0.0 if is_old else self._database.read_properties().filter_threshold
+            self._wait_for_publication(record)
             vectors = self._download_rows(record)
             novelties = measure_novelties(self._bank, vectors, record)
             self._quarantine.quarantine_neighbors(Neighborhood(vectors, novelties, radius))

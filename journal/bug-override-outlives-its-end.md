@@ -27,3 +27,8 @@ Without a skipped version, the cluster is not asked.
 **Second reading,** by a reviewer who wrote neither the fix nor the test: the tests were weaker than the
 script, whose second upload screening now holds. None had an open, idle line;
 `test_an_override_ends_on_an_idle_line` now does. With `skip_review`, the script and its control pass.
+
+**On a full disk,** a tester of these fixes showed that the end of an override was only logged. After
+a restart the override was back, and the defect passed. An empty file, which needs no data block, now
+marks the end, and a failed write is repeated at each report and on closing:
+`test_the_end_of_an_override_survives_a_failed_write`.

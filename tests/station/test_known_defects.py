@@ -1,7 +1,9 @@
 """No part passes on a version or a threshold on which a registered defect would."""
 
+import contextlib
 import errno
 import shutil
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -265,6 +267,27 @@ def test_a_defect_is_removed_on_a_full_disk(scene, station, monkeypatch):
     station.close()
     with scene.open_station() as reopened:
         assert reopened.inspect_part(scene.normal).outcome == "pass"
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EIO])
+def test_the_end_of_an_override_survives_a_failed_write(scene, line, station, error_number):
+    """The disk stays full until the station has closed. The I/O errors end before that."""
+    fail_write = Mock(side_effect=OSError(error_number, "the write failed"))
+    receipt = scene.submit_vectors(station, scene.defect)
+    station.override_known_defect("scratch-17")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(defect_files, "write_checked_file", fail_write)
+        if error_number == errno.EIO:
+            patch.setattr(defect_files.DefectFiles, "update_override", fail_write, raising=False)
+        version = line.retract_contribution(receipt)
+        line.wait_until(lambda: station.inspect_part(scene.normal).calibration_version == version)
+        assert not station.get_state().known_defects[0].is_overridden
+        station._components.known_defects._disk.run_operation(lambda: None, None)
+        if error_number == errno.ENOSPC:
+            station.close()
+    station.close()
+    with contextlib.closing(KnownDefects(line.directory / "s1", lambda: None)) as defects:
+        assert not defects.list_states()[0].is_overridden
 
 
 def test_adding_a_defect_again_rewrites_its_lost_file(scene, line, station):

@@ -18,6 +18,8 @@ from refbank.system.files import (
 )
 from refbank.vectors import Vectors
 
+_ENDED_SUFFIX = ".override-ended"
+
 logger = logging.getLogger(__name__)
 
 
@@ -40,6 +42,10 @@ class KnownDefect(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_sample(self) -> Vectors:
         return np.frombuffer(self.sample_data, np.float32).reshape(-1, self.dimension)
+
+
+def remove_override(defect: KnownDefect) -> KnownDefect:
+    return msgspec.structs.replace(defect, is_overridden=False, overridden_cover=None)
 
 
 class DefectFiles:
@@ -75,13 +81,26 @@ class DefectFiles:
             logger.error("%s is missing or corrupt", path)
             return None
         defect, data = msgspec.msgpack.decode(encoded, type=tuple[KnownDefect, bytes])
+        if path.with_suffix(_ENDED_SUFFIX).exists():
+            defect = remove_override(defect)
         return defect, np.frombuffer(data, np.float32).reshape(-1, defect.dimension)
 
     def write_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
         create_directory(self._directory)
         encoded = msgspec.msgpack.encode((defect, patches.tobytes()))
-        write_checked_file(self._get_path(defect_id), encoded)
+        write_checked_file(path := self._get_path(defect_id), encoded)
+        if (marker_path := path.with_suffix(_ENDED_SUFFIX)).exists():
+            marker_path.unlink()
+            sync_directory(self._directory)
         self.update_index()
+
+    def update_override(self, defect_id: str, defect: KnownDefect) -> None:
+        """An empty file, which a full disk can store, ends the override until the rewrite."""
+        if not defect.is_overridden:
+            self._get_path(defect_id).with_suffix(_ENDED_SUFFIX).touch(mode=0o600)
+            sync_directory(self._directory)
+        if (stored := self.read_defect(defect_id)) is not None:
+            self.write_defect(defect_id, defect, stored[1])
 
     def delete_defect(self, defect_id: str) -> None:
         """The renamed file is a tombstone until the index is rewritten. That needs no space."""

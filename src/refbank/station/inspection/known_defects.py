@@ -26,7 +26,7 @@ from refbank.protocol.scores import ScoreResult
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.disk_worker import DiskWorker
 from refbank.station.inspection.defect_covers import CoverTracer, find_cover
-from refbank.station.inspection.defect_files import Cover, DefectFiles, KnownDefect
+from refbank.station.inspection.defect_files import Cover, DefectFiles, KnownDefect, remove_override
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import KnownDefectState, Verdict
 from refbank.vectors import Vectors, compute_vectors_digest
@@ -59,10 +59,6 @@ def _create_score(defect: KnownDefect, result: ScoreResult, start: int) -> _Scor
 def _get_score_key(defect: KnownDefect) -> tuple[str, bytes]:
     """Two registrations of the same patches can have different samples."""
     return defect.digest, defect.sample_data
-
-
-def _remove_override(defect: KnownDefect) -> KnownDefect:
-    return msgspec.structs.replace(defect, is_overridden=False, overridden_cover=None)
 
 
 def _describe_cause(state: KnownDefectState) -> str:
@@ -98,10 +94,12 @@ class KnownDefects:
         self._newest_version, self._passing = 0, dict[str, list[str]]()  # contribution IDs
         self._covers: dict[str, Cover] = {}  # of the same defects
         self._tracer = "", CoverTracer()  # with its version's digest
+        self._unstored_ids: set[str] = set()  # of overrides; only for the disk's thread
         self._disk.submit(self._run_write, self._files.update_index)
 
     def close(self) -> None:
         self._disk.shutdown()
+        self._store_overrides()
 
     def _run_write(self, write: Callable[[], None]) -> None:
         try:
@@ -109,6 +107,18 @@ class KnownDefects:
                 write()
         except OSError as error:  # A full disk must not stop the line.
             logger.error("cannot update the stored known defects: %s", error)
+
+    def _store_overrides(self, *defect_ids: str) -> None:
+        """Store the overrides of `defect_ids`, and those whose earlier write has failed."""
+
+        def store_override(defect_id: str) -> None:
+            if (defect := self._defects.get(defect_id)) is not None:
+                self._files.update_override(defect_id, defect)
+            self._unstored_ids.discard(defect_id)
+
+        self._unstored_ids.update(defect_ids)
+        for defect_id in sorted(self._unstored_ids):
+            self._run_write(functools.partial(store_override, defect_id))
 
     def _store_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
         self._files.write_defect(defect_id, defect, patches)
@@ -145,7 +155,7 @@ class KnownDefects:
         """Register a defect of another PC, even if it passes now. Its override ends."""
         with self._write_lock:
             self._find_registered(defect_id, defect.digest)
-            self._store_defect(defect_id, _remove_override(defect), patches)
+            self._store_defect(defect_id, remove_override(defect), patches)
         self._on_change()
 
     def _find_registered(self, defect_id: str, digest: str) -> KnownDefect | None:
@@ -186,18 +196,11 @@ class KnownDefects:
 
     def _update_override(self, defect_id: str, previous: KnownDefect, defect: KnownDefect) -> None:
         """Apply the change at once, unless a caller has made another, and store it afterwards."""
-
-        def rewrite_defect() -> None:
-            if (current := self._defects.get(defect_id)) is None:
-                return
-            if (stored := self._files.read_defect(defect_id)) is not None:
-                self._files.write_defect(defect_id, current, stored[1])
-
         with self._lock:
             if self._defects.get(defect_id) is not previous:
                 return
             self._defects = self._defects | {defect_id: defect}
-        self._disk.submit(self._run_write, rewrite_defect)
+        self._disk.submit(self._store_overrides, defect_id)
         if not defect.is_overridden:
             logger.warning("known defect_id=%r has failed, so its override has ended", defect_id)
             self._on_change()
@@ -303,7 +306,7 @@ class KnownDefects:
         if has_gap is not None and cover.version >= self._newest_version:
             updated = msgspec.structs.replace(defect, overridden_cover=cover)
             self._update_override(
-                defect_id, defect, _remove_override(defect) if has_gap else updated
+                defect_id, defect, remove_override(defect) if has_gap else updated
             )
         return has_gap is False
 
@@ -330,7 +333,7 @@ class KnownDefects:
             for defect_id, score in self._score_samples(bank, version, priority).items():
                 has_failed = (score.exact_score or score.lower_bound) > max_threshold
                 if has_failed and (defect := defects.get(defect_id)) and defect.is_overridden:
-                    self._update_override(defect_id, defect, _remove_override(defect))
+                    self._update_override(defect_id, defect, remove_override(defect))
         blocking_ids = {
             defect_id
             for defect_id, cover in covers.items()
@@ -364,6 +367,7 @@ class KnownDefects:
 
     def check_newest_version(self, bank: PartTypeClient, calibrator: Calibrator) -> None:
         """Keep the states and the overrides current on an idle line."""
+        self._disk.submit(self._store_overrides)
         defects = [defect for defect in self._defects.values() if defect is not None]
         if (threshold := calibrator.threshold) is None or not defects:
             return

@@ -14,3 +14,11 @@ refresh. Without an answer it goes on, so that an outage of the endpoints stops 
 **Cost.** One round trip for such a part.
 
 **Test.** `test_spread_shards_give_the_newest_version_after_a_pause`.
+
+**The first fix was incomplete.** A tester of it paused two of six nodes: one of 60 clients tried both,
+used up the 1.5 s, and scored the retracted defect as normal. After a pause, the wait now lasts up to
+5 s while any endpoint has not failed. The route's age also counts a suspend.
+
+With one silent node, the same refresh came too late for an idle station's
+`max_seconds_since_confirmation`, and a good part was not inspected. A part beyond that limit now
+waits for it: `test_first_part_after_a_pause_waits_for_its_confirmation`.

@@ -1,16 +1,16 @@
 """The main flow on real node processes, for both metadata stores."""
 
 import asyncio
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from refbank import Client, errors
 from refbank.protocol.messages import PartTypeSettings
+from refbank.scoring.remote import scorer
+from refbank.system.clock import read_uptime_seconds
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -120,9 +120,11 @@ class TestSharedCluster:
         top = client.score_patches(name, create_vectors(999, 50), top_count=3)
         assert sorted(top.distances[top.vector_ids >= 0]) == sorted(result.distances)[-3:]
 
+    @pytest.mark.parametrize("wait_seconds", [(60, 0), (0, 60)])
     def test_spread_shards_give_the_newest_version_after_a_pause(
-        self, cluster, client, name, monkeypatch
+        self, cluster, client, name, monkeypatch, wait_seconds
     ):
+        """The pause is a suspend. With (0, 60), silent endpoints have used up the first wait."""
         client.configure_part_type(name, PartTypeSettings(max_shards_per_node=1))
         publish_vectors(client, name, 1)
         publish_vectors(client, name, 2)
@@ -140,9 +142,9 @@ class TestSharedCluster:
                 return True
 
             wait_until(has_current_routes)
-            clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 20)
-            monkeypatch.setattr("refbank.scoring.remote.scorer.time", clock)
-            monkeypatch.setattr("refbank.scoring.remote.scorer._REFRESH_WAIT_SECONDS", 60)
+            monkeypatch.setattr(scorer, "read_uptime_seconds", lambda: read_uptime_seconds() + 20)
+            monkeypatch.setattr(scorer, "_REFRESH_WAIT_SECONDS", wait_seconds[0])
+            monkeypatch.setattr(scorer, "_MAX_REFRESH_WAIT_SECONDS", wait_seconds[1], raising=False)
             assert idle_client.score_patches(name, create_vectors(0)).version == version + 1
 
     def test_nearest_row_traces_to_its_contribution(self, client, name):

@@ -13,6 +13,7 @@ from refbank.client import version_source
 from refbank.protocol import heads
 from refbank.protocol.connection import Connection
 from refbank.replication.source import HeadNotice
+from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.station import floor
 from refbank.station.inspection import freshness, inspector, scoring_paths
 from refbank.station.replica import record
@@ -226,12 +227,31 @@ def test_confirmation_age_counts_a_suspend_and_can_stop_the_line(
     with station:
         with monkeypatch.context() as patch:
             patch.setattr(ClientSource, "wait_for_head", fail_request)
+            patch.setattr(RemoteScorer, "_refresh_route", fail_request)
             suspend.seconds += 86_400
             verdict = station.inspect_part(part)
         assert verdict.seconds_since_confirmation >= 86_400
         assert verdict.outcome == "not_inspected"
         assert "max_seconds_since_confirmation=3600" in verdict.reason
         line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+
+
+def test_first_part_after_a_pause_waits_for_its_confirmation(line, suspend, monkeypatch):
+    async def refresh_slowly(scorer):
+        await asyncio.sleep(0.5)
+        await refresh_route(scorer)
+
+    def inspect_after_pause():
+        suspend.seconds += 7200
+        return station.inspect_part(part)
+
+    options = {"scoring": "cluster", "max_seconds_since_confirmation": 3600}
+    station, part, _ = open_with_approved_defect(line, **options)
+    with station:
+        refresh_route = RemoteScorer._refresh_route
+        monkeypatch.setattr(RemoteScorer, "_refresh_route", refresh_slowly)
+        # A node that briefly lacks a quorum confirms nothing.
+        assert any(inspect_after_pause().outcome == "pass" for _ in range(20))
 
 
 def create_notice(version, retracted_version):

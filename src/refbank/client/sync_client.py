@@ -149,6 +149,7 @@ class Client:
     survey_heads = _make_blocking(AsyncClient.survey_heads)
     fetch_cluster_identity = _make_blocking(AsyncClient.fetch_cluster_identity)
     score_patches = _make_blocking(AsyncClient.score_patches)
+    wait_for_confirmation = _make_blocking(AsyncClient.wait_for_confirmation)
     prepare_scoring = _make_blocking(AsyncClient.prepare_scoring)
     get_floor = _make_blocking(AsyncClient.get_floor)
     raise_floor = _make_blocking(AsyncClient.raise_floor)

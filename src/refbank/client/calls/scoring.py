@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 
 from numpy.typing import ArrayLike
@@ -109,6 +110,12 @@ class ScoringCalls(BaseCalls):
         """
         confirmation = self._scorers[part_type].confirmation if part_type in self._scorers else None
         return confirmation[1] if confirmation and confirmation[0] <= version else None
+
+    async def wait_for_confirmation(self, part_type: str, timeout_seconds: float) -> None:
+        """Wait for the update of `get_confirmation_time` that a score starts after a pause."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._get_scorer(part_type).wait_for_current_route()
 
     async def prepare_scoring(self, part_type: str) -> None:
         """Start to connect to the replicas, so that the first part waits for no handshake.

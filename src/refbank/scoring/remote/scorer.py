@@ -23,6 +23,7 @@ from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.failover import retry_until_timeout
 from refbank.protocol.messages import Route
+from refbank.protocol.node_health import PROBE_INTERVAL_SECONDS, Status
 from refbank.protocol.npy import encode_array
 from refbank.protocol.outages import OutageGuard
 from refbank.protocol.part_type_ids import encode_part_type_id
@@ -33,8 +34,9 @@ from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
 ROUTE_LIFETIME_SECONDS = 10.0
-_MAX_SPREAD_ROUTE_AGE_SECONDS = ROUTE_LIFETIME_SECONDS + 2  # A running line never waits.
+_MAX_ROUTE_AGE_SECONDS = ROUTE_LIFETIME_SECONDS + 2  # A running line never waits.
 _REFRESH_WAIT_SECONDS = 1.5  # It includes a failover from a silent node.
+_MAX_REFRESH_WAIT_SECONDS = 5.0  # after a pause, while some endpoint has not failed
 _MIN_REFRESH_INTERVAL_SECONDS = 0.25
 _ID_CHECK_TIMEOUT_SECONDS = 1.0
 _GATEWAY_RETRY_SECONDS = 2.0  # After a gateway's failure, replicas that seem down get this long.
@@ -58,7 +60,8 @@ class RemoteScorer:
         self._route_url: str | None = None  # asked first; None for a connected endpoint
         self._refresh_task: asyncio.Task[None] | None = None
         self._preparation: asyncio.Task[None] | None = None
-        self._refreshed_at = self._received_at = self._refresh_deadline = -float("inf")
+        self._refreshed_at = self._received_at = -float("inf")  # `read_uptime_seconds`
+        self._refresh_deadline = self._max_refresh_deadline = -float("inf")
         self._first_route_lock = asyncio.Lock()
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._has_other_nodes = False
@@ -85,10 +88,12 @@ class RemoteScorer:
         return self._route
 
     def request_refresh(self) -> None:
-        is_due = time.monotonic() - self._refreshed_at > _MIN_REFRESH_INTERVAL_SECONDS
+        is_due = read_uptime_seconds() - self._refreshed_at > _MIN_REFRESH_INTERVAL_SECONDS
         if is_due and (self._refresh_task is None or self._refresh_task.done()):
             self._refresh_task = asyncio.create_task(self._refresh_route_quietly())
             self._refresh_deadline = time.monotonic() + _REFRESH_WAIT_SECONDS
+            if self._is_route_old():
+                self._max_refresh_deadline = time.monotonic() + _MAX_REFRESH_WAIT_SECONDS
 
     def start_preparation(self) -> None:
         async def prepare_scoring() -> None:
@@ -109,17 +114,17 @@ class RemoteScorer:
         await self.outage_guard.close()
 
     async def _refresh_route(self) -> None:
-        self._refreshed_at = time.monotonic()
+        self._refreshed_at = sent_at = read_uptime_seconds()
         connection, path = self._connection, format_path(self._part_type, "route")
         if self._route is not None and not self._route.has_quorum:
             # A node that is cut off cannot know of newer versions or a restore; another may.
             self._route_url = random.choice(connection.endpoints)
         elif self._route_url is not None and connection.health.is_down(self._route_url):
             self._route_url = None
-        sent_at = read_uptime_seconds()
         _, body = await connection.request_once("GET", path, first_url=self._route_url)
         is_first, self._route = self._route is None, msgspec.json.decode(body, type=Route)
-        self._route_cluster_id, self._received_at = connection.cluster.cluster_id, time.monotonic()
+        self._route_cluster_id = connection.cluster.cluster_id
+        self._received_at = read_uptime_seconds()
         if self._route.has_quorum and self._route.age_seconds is not None:
             self.confirmation = (self._route.version, sent_at - self._route.age_seconds)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
@@ -144,14 +149,21 @@ class RemoteScorer:
             async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
                 await self._refresh_route()
 
-    async def _wait_for_current_route(self) -> None:
-        """Spread shards are scored on the route's version, which may predate a long pause."""
-        route, task = self.get_route(), self._refresh_task
-        if task is None or task.done():
+    def _is_route_old(self) -> bool:
+        return read_uptime_seconds() - self._received_at > _MAX_ROUTE_AGE_SECONDS
+
+    async def wait_for_current_route(self) -> None:
+        """Wait for the running refresh of an old route. An outage of the endpoints is no error."""
+        task, connection = self._refresh_task, self._connection
+        if task is None or task.done() or not self._is_route_old():
             return
-        is_old = time.monotonic() - self._received_at > _MAX_SPREAD_ROUTE_AGE_SECONDS
-        if is_old and any(len(r.shards) < route.part_type.shard_count for r in route.replicas):
-            await asyncio.wait([task], timeout=self._refresh_deadline - time.monotonic())
+        await asyncio.wait([task], timeout=self._refresh_deadline - time.monotonic())
+        while (
+            not task.done()
+            and time.monotonic() < self._max_refresh_deadline
+            and Status.HEALTHY in map(connection.health.get_status, connection.endpoints)
+        ):
+            await asyncio.wait([task], timeout=PROBE_INTERVAL_SECONDS)
 
     async def _score_once(
         self,
@@ -162,9 +174,11 @@ class RemoteScorer:
     ) -> ScoreResult:
         if not self._has_route():
             await self._fetch_first_route()
-        elif time.monotonic() - self._refreshed_at > self._route_lifetime_seconds:
+        elif read_uptime_seconds() - self._refreshed_at > self._route_lifetime_seconds:
             self.request_refresh()
-        await self._wait_for_current_route()
+        route = self.get_route()
+        if any(len(replica.shards) < route.part_type.shard_count for replica in route.replicas):
+            await self.wait_for_current_route()  # Spread shards are scored on its version.
         # A request names its route's part type, since another of that name has other shards.
         route_id = self.get_route().part_type.part_type_id
         if query.part_type_id not in (None, route_id):

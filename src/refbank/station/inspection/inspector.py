@@ -165,6 +165,11 @@ class Inspector:
             self.binding.check_identity(bank.client.get_cluster_identity(), options.timeout_seconds)
             wait_seconds = min(_VERDICT_ADOPTION_SECONDS, (options.timeout_seconds or 0.0) / 2)
             self.heads.adopt_version(result.version, wait_seconds)
+            if (max_seconds := self.max_seconds_since_confirmation) is not None:
+                age_seconds = self._measure_confirmation_age(path, result)
+                if age_seconds is None or age_seconds > max_seconds:
+                    wait_seconds = (options.timeout_seconds or 0.0) / 2
+                    bank.client.wait_for_confirmation(bank.part_type, wait_seconds)
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",

@@ -1,8 +1,10 @@
 """No guard is skipped and no calibration is lost by `close`, a damaged file or an odd argument."""
 
+import errno
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -127,6 +129,20 @@ def test_a_damaged_parts_file_is_repaired(line, station, parts, damage):
     assert calibration.uncapped_threshold == pytest.approx(expected)
     station.close()
     DAMAGES[damage](path)
+    assert read_stored_calibration(line) == calibration
+
+
+def test_a_read_error_at_one_start_loses_no_calibration(line, station, monkeypatch):
+    def read_with_error(path):
+        if path.name == calibrator.CALIBRATION_FILE_NAME:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    calibration, read_bytes = station.get_state().calibration, Path.read_bytes
+    station.close()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", read_with_error)
+        assert read_stored_calibration(line) is None
     assert read_stored_calibration(line) == calibration
 
 

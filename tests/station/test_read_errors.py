@@ -1,4 +1,4 @@
-"""SQLite reports a read that fails with EIO as SQLITE_CORRUPT."""
+"""A failed read loses no intact file. SQLite reports EIO as SQLITE_CORRUPT."""
 
 import contextlib
 import errno
@@ -45,3 +45,23 @@ def test_an_intact_audit_file_is_not_renamed_after_a_read_error(tmp_path, monkey
         audit.add_record(record)
         wait_until(lambda: audit.error)
     assert not list(tmp_path.glob("audit-corrupt-*"))
+
+
+def test_stored_and_queued_verdicts_are_listed_on_a_full_disk(tmp_path, monkeypatch):
+    def connect_without_space(database, *arguments, **options):
+        if "immutable" in str(database):
+            return connect(database, *arguments, **options)
+        error = sqlite3.OperationalError("disk I/O error")
+        error.sqlite_errorcode = sqlite3.SQLITE_IOERR_SHMSIZE
+        raise error
+
+    stored, queued = (VerdictRecord(part_id=key, inspected_at=0, outcome="pass") for key in "ab")
+    with contextlib.closing(trail.AuditTrail(tmp_path, "door", store.MIN_BUDGET_BYTES)) as audit:
+        audit.add_record(stored)
+    connect = sqlite3.connect
+    monkeypatch.setattr(sqlite3, "connect", connect_without_space)
+    monkeypatch.setattr(trail.CrashLog, "append_record", Mock(side_effect=OSError(errno.ENOSPC)))
+    with contextlib.closing(trail.AuditTrail(tmp_path, "door", store.MIN_BUDGET_BYTES)) as audit:
+        audit.add_record(queued)
+        assert audit.list_records(None, 9) == [queued, stored]
+        assert audit.list_records("a", 9) == [stored]

@@ -1,4 +1,4 @@
-"""Reads a station's SQLite files from any process, also on a disk that is mounted read-only."""
+"""Reads a station's SQLite files from any process, also on a full or read-only disk."""
 
 from __future__ import annotations
 
@@ -34,7 +34,8 @@ def read_database(
     try:
         return read_file(path, f"mode={mode}")
     except sqlite3.OperationalError as error:
-        if error.sqlite_errorcode & 0xFF not in _WRITE_REFUSAL_CODES:
+        is_disk_full = error.sqlite_errorcode == sqlite3.SQLITE_IOERR_SHMSIZE
+        if not is_disk_full and error.sqlite_errorcode & 0xFF not in _WRITE_REFUSAL_CODES:
             raise
     # SQLite must write to roll back a journal, and to index a write-ahead log.
     log_paths = [Path(f"{path}{suffix}") for suffix in ("-journal", "-wal")]

@@ -91,7 +91,8 @@ class AuditTrail:
             self._changed.wait_for(
                 lambda: self._stored_count >= expected_count or self.error, _FLUSH_TIMEOUT_SECONDS
             )
-        return read_all_records(self._path.parent, validate_part_id(part_id), limit)
+            queued = list(self._queue)
+        return read_all_records(self._path.parent, validate_part_id(part_id), limit, queued)
 
     def _close_writer(self) -> None:
         if self._writer is not None:

@@ -171,6 +171,8 @@ class Calibrator:
     def _delete_unused_files(self) -> None:
         """After an interrupt or a failed sync, the stored calibration is not the one in use."""
         files = [stored[1]] if (stored := read_stored_calibration(self._directory)) else []
+        if stored is None and self._path.exists():  # A read error may pass.
+            return
         delete_unused_parts(self._directory, files + ([self.parts.file] if self.parts else []))
 
     def _compute_cap(self, calibration: Calibration | None) -> float:

@@ -18,4 +18,6 @@ acts. That includes a node of release 0.4.0 in a cluster that was ever recovered
 upgraded. One new key prefix, `orphan-markers/`. An explicit `remove-node` or `replace-node` is not
 checked.
 
-**Test.** `test_a_spare_replaces_only_a_node_without_orphans`.
+**Test.** `test_a_spare_replaces_only_a_node_without_orphans`. The tester's script requires the
+replacement as a precondition, so it now stops there. The test requires the same result: the returning
+node's orphans are listed.

@@ -73,3 +73,15 @@ def test_adoption_of_a_restored_cluster_times_out(tmp_path):
         call(binding.check_identity, restored, 0.01)
     binding.check_identity(restored)
     assert binding.identity == restored
+
+
+def test_adoption_after_a_timeout_does_not_replace_its_reason(line, station, monkeypatch):
+    inspector = station._components.inspector
+    new = ClusterIdentity(cluster_id="new", created_at_ms=1)
+    restored = add_ancestors(new, inspector.binding.identity.list_lineage(), 2)
+    part = line.sample_patches(20)
+    error = errors.UnavailableError("no node has the version")
+    with stall_writes() as call:
+        monkeypatch.setattr(inspector.bank.client, "get_cluster_identity", lambda: restored)
+        monkeypatch.setattr(inspector.paths, "run_on_paths", Mock(side_effect=error))
+        assert str(error) in call(station.inspect_part, part, timeout_seconds=0.1).reason

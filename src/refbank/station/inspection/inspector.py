@@ -21,6 +21,7 @@ from refbank.station.calibration.calibrator import Calibrator, Threshold
 from refbank.station.calibration.part_model import PartModel
 from refbank.station.calibration.part_shapes import check_grid_width
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.freshness import check_freshness, check_newer_failure
@@ -119,7 +120,8 @@ class Inspector:
         except RefbankError:
             # A rebuilt cluster lacks the floor's version or the part type; name the real cause.
             if self.binding.identity and (observed := client.get_cluster_identity()):
-                self.binding.check_identity(observed, options.timeout_seconds)
+                with contextlib.suppress(StalledDiskError):  # The timeout may have expired.
+                    self.binding.check_identity(observed, options.timeout_seconds)
             raise
 
     def _check_missing_retraction(

@@ -1,14 +1,17 @@
 """A restored bank has no removed rows and no wrong index, whatever its backed-up version had."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
 import pytest
 
+from refbank import Client
 from refbank.banks.backup import open_backup_blobs, read_backup_index, write_backup_index
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.store import read_ledger_chunk, read_manifest
+from refbank.errors import NotFoundError
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
 from refbank.testing import LocalCluster
@@ -40,7 +43,10 @@ def client(cli, tmp_path, monkeypatch, create_rows):
         yield client
 
 
-def test_a_backup_holds_unpublished_removals(cli, client, create_rows):
+@pytest.mark.parametrize("has_endpoint", [True, False])
+def test_a_backup_holds_unpublished_removals(cli, client, create_rows, monkeypatch, has_endpoint):
+    if not has_endpoint:  # A node of release 0.4.0 answers.
+        monkeypatch.setattr(Client, "get_pending_removals", Mock(side_effect=NotFoundError("404")))
     Path("no-merge").touch()
     first_id, second_id = client.list_contribution_ids("door")
     client.retract_contribution("door", first_id, reason="a lamp failed")

@@ -42,7 +42,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     get_cluster_id,
 )
-from refbank.protocol.ledger import PendingRemovals, Retraction
+from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, PendingRemovals, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -99,10 +99,23 @@ def _list_unmatched_retractions(client: Client, part_type: str) -> tuple[Retract
 
 
 def _get_pending_removals(client: Client, part_type: str) -> PendingRemovals:
-    try:
+    with contextlib.suppress(NotFoundError):  # A node of release 0.4.0 has no such endpoint.
         return client.get_pending_removals(part_type)
-    except NotFoundError:  # A node of release 0.4.0 has no such endpoint.
+    if (head := find_manifest(client, part_type)) is None:
         return PendingRemovals()
+    records = [
+        record
+        for station in client.list_stations(part_type)
+        for record in client.list_station_changes(
+            part_type, station.station_id, after_version=head.version
+        )
+        if record.get_event_version("retracted") is None
+    ]
+    withdrawals = (item for record in records for item in record.withdrawals)
+    return PendingRemovals(
+        retractions=tuple(record.retraction for record in records if record.retraction),
+        withdrawals=tuple(w for w in withdrawals if w.withdrawn_by != PARTIAL_RETRACTION_AUTHOR),
+    )
 
 
 def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:

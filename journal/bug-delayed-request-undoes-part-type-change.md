@@ -15,3 +15,8 @@ reaches neither a deleted name nor its successor.
 keep the old behavior.
 
 **Test.** `tests/http/test_delayed_changes.py`.
+
+**Members** had the same fault, as an independent tester of the core suspected: a replayed addition
+listed a removed node again, and a replayed removal removed a node that had been added again. They now
+use the same mechanism, with `GET /v1/members-revision`
+(`test_a_late_attempt_undoes_no_later_member_change`).

@@ -338,7 +338,10 @@ OPERATIONS = {
         administration.CredentialQuery,
     ),
     "revoke_credential": Operation("Revoke a credential.", messages.Credential),
-    "add_member": Operation("Add a node.", list[messages.Member], messages.Member),
+    "get_members_revision": Operation("Return the revision that a member change can require.", int),
+    "add_member": Operation(
+        "Add a node.", list[messages.Member], messages.Member, query=administration.MemberQuery
+    ),
     "remove_member": Operation(
         "Remove a node.", list[messages.Member], query=administration.RemovalQuery
     ),

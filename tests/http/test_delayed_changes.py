@@ -4,9 +4,11 @@ import contextlib
 
 import pytest
 
+from refbank.deployment.topology import NodeSpec
 from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.messages import PartTypeSettings
 from refbank.protocol.transport import Transport
+from refbank.testing import LocalCluster
 
 CALLS = {
     "create": lambda client, name: client.create_part_type(name, 16, 1000),
@@ -48,3 +50,31 @@ async def test_a_late_attempt_undoes_no_later_change(
         with contextlib.suppress(ConflictError, NotFoundError):
             await Transport.request_bytes(*arguments, **options)
         assert await client.list_part_types(from_quorum=True) == expected
+
+
+@pytest.mark.parametrize("methods", ["PUT DELETE", "DELETE PUT"])
+async def test_a_late_attempt_undoes_no_later_member_change(tmp_path, monkeypatch, methods):
+    requests, open_response = [], Transport.open_response
+
+    def record_request(*arguments, **options):
+        if arguments[2] != "GET":
+            requests.append((arguments, options))
+        return open_response(*arguments, **options)
+
+    with LocalCluster(tmp_path, 1) as cluster:
+        index = cluster.add_node_bundle(NodeSpec(group="archive"))
+        member = cluster.members[index]
+        monkeypatch.setattr(Transport, "open_response", record_request)
+        async with cluster.create_async_client() as client:
+            for method in methods.split():
+                if method == "PUT":
+                    await client.add_member(member)
+                else:
+                    await client.remove_member(member.node_id)
+            arguments, options = requests[0]
+            with pytest.raises(ConflictError, match="revision"):
+                await Transport.request_bytes(*arguments, **options)
+            arguments, options = requests[1]  # A repetition succeeds.
+            await Transport.request_bytes(*arguments, **options)
+            members = [node.member for node in (await client.get_status()).nodes]
+            assert (member in members) == (method == "PUT")

@@ -162,7 +162,7 @@ def test_every_operation_answers_as_described(
     index = shared_cluster.add_node_bundle(NodeSpec(storage=False))
     member = shared_cluster.members[index]
     message = {"node_id": member.node_id, "url": member.url, "group": None, "voting": False}
-    call("add_member", message, node_id=member.node_id)
+    call("add_member", message, node_id=member.node_id, revision=call("get_members_revision"))
     call("remove_member", node_id=member.node_id)
 
     call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])

@@ -18,6 +18,8 @@ from refbank.protocol.messages import (
     Member,
 )
 
+_REVISION_PATH = "/v1/members-revision"
+
 
 class AdministrationCalls(BaseCalls):
     async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
@@ -66,7 +68,9 @@ class AdministrationCalls(BaseCalls):
 
     async def add_member(self, member: Member, *, timeout_seconds: float = TIMEOUT) -> None:
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"
-        await self._connection.request_bytes("PUT", path, timeout_seconds, message=member)
+        await self._request_at_revision(
+            _REVISION_PATH, "PUT", path, list[Member], timeout_seconds, member
+        )
 
     async def remove_member(
         self, node_id: str, *, is_replaced: bool = False, timeout_seconds: float = TIMEOUT
@@ -74,4 +78,6 @@ class AdministrationCalls(BaseCalls):
         """`is_replaced` permits a loss of redundancy, because another node is added next."""
         path = f"/v1/members/{validate_name(node_id, 'node_id')}"
         query = {"is_replaced": int(is_replaced)}
-        await self._connection.request_bytes("DELETE", path, timeout_seconds, query=query)
+        await self._request_at_revision(
+            _REVISION_PATH, "DELETE", path, list[Member], timeout_seconds, query=query
+        )

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import time
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
@@ -12,8 +13,10 @@ import numpy as np
 from refbank.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
+from refbank.protocol.transport import Query
 
 T = TypeVar("T")
+_MIN_TIMEOUT_SECONDS = 0.25
 
 
 def create_message(message_type: type[T], **fields: Any) -> T:
@@ -39,6 +42,36 @@ def explain_missing_endpoint() -> Iterator[None]:
 class BaseCalls:
     def __init__(self, connection: Connection) -> None:
         self._connection, self._request = connection, connection.request_json
+
+    async def _read_revision(self, path: str, timeout_seconds: float) -> int | None:
+        try:
+            return await self._request("GET", path, int, timeout_seconds)
+        except NotFoundError:  # The node runs release 0.4.0.
+            return None
+
+    async def _request_at_revision(
+        self,
+        revision_path: str,
+        method: str,
+        path: str,
+        result_type: type[T],
+        timeout_seconds: float,
+        message: object = None,
+        query: Query | None = None,
+    ) -> T:
+        """Name the current revision, so that an abandoned attempt undoes no later change."""
+        deadline = time.monotonic() + timeout_seconds
+        revision = await self._read_revision(revision_path, timeout_seconds)
+        while True:
+            query = {**(query or {}), "revision": revision}
+            seconds = max(round(deadline - time.monotonic(), 1), _MIN_TIMEOUT_SECONDS)
+            try:
+                return await self._request(
+                    method, path, result_type, seconds, message=message, query=query
+                )
+            except ConflictError:
+                if revision == (revision := await self._read_revision(revision_path, seconds)):
+                    raise
 
     @property
     def cluster_identity(self) -> ClusterIdentity | None:

@@ -28,12 +28,6 @@ _POLL_SECONDS = 0.25
 
 
 class PartTypeCalls(ScoringCalls, VersionCalls):
-    async def _read_revision(self, name: str, timeout_seconds: float) -> int | None:
-        try:
-            return await self._request("GET", format_path(name, "revision"), int, timeout_seconds)
-        except NotFoundError:  # The node runs release 0.4.0.
-            return None
-
     async def _request_change(
         self,
         name: str,
@@ -43,20 +37,16 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message: object = None,
         query: Query | None = None,
     ) -> PartType:
-        """Name the part type's revision, so that an abandoned attempt undoes no later change."""
-        deadline = time.monotonic() + timeout_seconds
-        revision = await self._read_revision(name, timeout_seconds)
-        while True:
-            query = {**(query or {}), "revision": revision}
-            seconds = max(round(deadline - time.monotonic(), 1), _POLL_SECONDS)
-            try:
-                with explain_missing_endpoint():
-                    return await self._request(
-                        method, path, PartType, seconds, message=message, query=query
-                    )
-            except ConflictError:
-                if revision == (revision := await self._read_revision(name, seconds)):
-                    raise
+        with explain_missing_endpoint():
+            return await self._request_at_revision(
+                format_path(name, "revision"),
+                method,
+                path,
+                PartType,
+                timeout_seconds,
+                message,
+                query,
+            )
 
     async def create_part_type(
         self,

@@ -23,7 +23,7 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import ADMINISTRATORS, NODES, READERS, Endpoint
-from refbank.server.cluster import administration
+from refbank.server.cluster import administration, keys
 from refbank.server.cluster.spares import REPLACEMENT_PATH, ReplacementRequest
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
@@ -33,7 +33,11 @@ class CredentialQuery(msgspec.Struct, frozen=True):
     site: str | None = None  # a station's; its scoring-only nodes get only the scoring token
 
 
-class RemovalQuery(msgspec.Struct, frozen=True):
+class MemberQuery(msgspec.Struct, frozen=True):
+    revision: int | None = None  # If the members have another one, nothing is changed.
+
+
+class RemovalQuery(MemberQuery, frozen=True):
     is_replaced: bool = False  # The caller adds a node with the same roles next.
 
 
@@ -46,6 +50,7 @@ class AdministrationApi:
             ("GET", "/v1/credentials", self.list_credentials),
             ("POST", "/v1/credentials", self.create_credential),
             ("DELETE", "/v1/credentials/{credential_id}", self.revoke_credential),
+            ("GET", "/v1/members-revision", self.get_members_revision),
             ("PUT", "/v1/members/{node_id}", self.add_member),
             ("DELETE", "/v1/members/{node_id}", self.remove_member),
         ]
@@ -86,6 +91,10 @@ class AdministrationApi:
         await self._coordinator.announce_changes((0, 0))
         return create_json_response(self._node.catalog.list_members())
 
+    async def get_members_revision(self, _: web.Request) -> web.Response:
+        snapshot = await self._coordinator.transact(reads=[keys.MEMBERS])
+        return create_json_response(snapshot.get_revision(keys.MEMBERS))
+
     async def add_member(self, request: web.Request) -> web.Response:
         member = await read_message(request, Member)
         if validate_name(member.node_id, "node_id") != request.match_info["node_id"]:
@@ -94,7 +103,9 @@ class AdministrationApi:
             )
         assert self._node.rejoin is not None
         administration.check_scorer_is_not_revoked(self._node.catalog, self._node.keyring, member)
-        await self._node.rejoin.add_member(member)
+        await self._node.rejoin.add_member(
+            member, parse_parameters(request.query, MemberQuery).revision
+        )
         return await self._announce_members()
 
     async def remove_member(self, request: web.Request) -> web.Response:
@@ -102,7 +113,9 @@ class AdministrationApi:
         assert self._node.rejoin is not None
         query = parse_parameters(request.query, RemovalQuery)
         await administration.revoke_scorer(self._coordinator, self._node.keyring, node_id)
-        await self._node.rejoin.remove_member(node_id, is_replaced=query.is_replaced)
+        await self._node.rejoin.remove_member(
+            node_id, query.revision, is_replaced=query.is_replaced
+        )
         return await self._announce_members()
 
     async def replace_with_spare(self, request: web.Request) -> web.Response:

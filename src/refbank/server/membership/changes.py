@@ -87,7 +87,9 @@ class Membership:
         return msgspec.json.decode(result.records[keys.MEMBERS].value, type=list[Member])
 
     async def _change_members(
-        self, change: Callable[[list[Member], TransactionResult], Awaitable[list[Member]]]
+        self,
+        change: Callable[[list[Member], TransactionResult], Awaitable[list[Member]]],
+        revision: int | None = None,
     ) -> None:
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
@@ -104,6 +106,8 @@ class Membership:
             members = self.decode_members(snapshot)
             if (changed := await change(members, snapshot)) == members:
                 return
+            if revision not in (None, snapshot.get_revision(keys.MEMBERS)):
+                raise ConflictError(f"the members have changed since revision={revision}")
             puts = {
                 keys.MEMBERS: msgspec.json.encode(changed),
                 **encode_member_history(snapshot.records, members, changed),
@@ -125,7 +129,7 @@ class Membership:
         replies = await asyncio.gather(*map(self._exchange.exchange_with_peer, asked))
         return {m.node_id for m, r in zip(asked, replies, strict=True) if r and r.is_admitted}
 
-    async def add_member(self, member: Member) -> None:
+    async def add_member(self, member: Member, revision: int | None = None) -> None:
         """List `member`. When its node starts, it catches up and joins etcd by itself."""
         _validate_url(member.url, "url", ("https", "http"))
         validate_name(member.site, "site")
@@ -159,7 +163,7 @@ class Membership:
                     )
             return [*members, member]
 
-        await self._change_members(insert_member)
+        await self._change_members(insert_member, revision)
 
     async def _require_complete_copies(self, group: Sequence[Member]) -> None:
         """Return once a majority of `group` holds all of its blobs."""
@@ -228,7 +232,9 @@ class Membership:
                 [member for member in remaining if member.group == removed.group]
             )
 
-    async def remove_member(self, node_id: str, *, is_replaced: bool = False) -> None:
+    async def remove_member(
+        self, node_id: str, revision: int | None = None, *, is_replaced: bool = False
+    ) -> None:
         """`is_replaced` means that the caller adds a node with the same roles next."""
 
         async def delete_member(members: list[Member], snapshot: TransactionResult) -> list[Member]:
@@ -237,7 +243,7 @@ class Membership:
                 await self._prepare_removal(members, removed, snapshot, is_replaced=is_replaced)
             return [member for member in members if member != removed]
 
-        await self._change_members(delete_member)
+        await self._change_members(delete_member, revision)
         await self.remove_unlisted_etcd_members()
 
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:

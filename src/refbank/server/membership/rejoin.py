@@ -127,11 +127,13 @@ class Rejoin:
     def list_sqlite_problems(self) -> list[Problem]:
         return self._sqlite_check.list_problems() if self._sqlite_check else []
 
-    async def add_member(self, member: Member) -> None:
-        await self._membership.add_member(member)
+    async def add_member(self, member: Member, revision: int | None = None) -> None:
+        await self._membership.add_member(member, revision)
 
-    async def remove_member(self, node_id: str, *, is_replaced: bool = False) -> None:
-        await self._membership.remove_member(node_id, is_replaced=is_replaced)
+    async def remove_member(
+        self, node_id: str, revision: int | None = None, *, is_replaced: bool = False
+    ) -> None:
+        await self._membership.remove_member(node_id, revision, is_replaced=is_replaced)
 
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
         await self._membership.replace_with_spare(failed_id, spare_id)

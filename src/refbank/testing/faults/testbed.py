@@ -197,6 +197,8 @@ class FaultTestbed:
 
     def create_node(self, *, is_voting: bool, is_scoring: bool = True, site: str = "main") -> int:
         """Configure a node that is not yet a member. Without either role, it is a spare."""
+        for removed in set(range(self.cluster.node_count)).difference(self.nodes):
+            self.cluster.directory.remove_member(f"node-{removed}")  # It allows only 7 voters.
         host = self._add_host(f"node-{self.cluster.node_count}")
         index = self.cluster.add_node_bundle(
             NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting, scoring=is_scoring)

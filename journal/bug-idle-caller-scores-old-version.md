@@ -19,6 +19,6 @@ refresh. Without an answer it goes on, so that an outage of the endpoints stops 
 used up the 1.5 s, and scored the retracted defect as normal. After a pause, the wait now lasts up to
 5 s while any endpoint has not failed. The route's age also counts a suspend.
 
-With one silent node, the same refresh came too late for an idle station's
+Even without a fault, the same refresh could come too late for an idle station's
 `max_seconds_since_confirmation`, and a good part was not inspected. A part beyond that limit now
 waits for it: `test_first_part_after_a_pause_waits_for_its_confirmation`.

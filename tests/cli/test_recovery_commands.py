@@ -1,11 +1,15 @@
+import asyncio
+import contextlib
 import os
 import shutil
+import sqlite3
 import time
 
 import pytest
 
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.server.cluster.catalog import Catalog
+from refbank.storage.metadata import Record
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -143,3 +147,17 @@ def test_a_clock_behind_the_head_reuses_no_version_number(cli, create_rows, monk
         patch.setattr(time, "time_ns", lambda: 0)
         report = cli.read_json(*RECOVER)
     assert report["epoch"] >= int(1000 * head.created_at)
+
+
+def test_a_corrupt_sqlite_file_does_not_replace_an_equally_new_catalog(cli, create_rows):
+    with LocalCluster("refbank-cluster", 1) as cluster:
+        publish_rows(cluster.create_client(), create_rows(10, 0))
+    with contextlib.closing(sqlite3.connect("refbank-cluster/metadata.sqlite")) as database:
+        rows = database.execute("SELECT key, value, revision FROM records")
+        catalog = Catalog(cluster.get_data_directory(0) / "catalog", ())
+        catalog.apply_snapshot({key.decode(): Record(*fields) for key, *fields in rows})
+        asyncio.run(catalog.save_catalog())  # The node may have stopped before its last save.
+        query = "UPDATE records SET key = ? WHERE key = ?"
+        assert database.execute(query, (b"catalog/heads/doos", b"catalog/heads/door")).rowcount
+        database.commit()
+    assert cli.read_json(*RECOVER)["versions"] == {"door": 1}

@@ -296,8 +296,10 @@ class _Recovery:
     ) -> RecoveryReport:
         await self._check_preconditions(lost_node_ids, locks)
         old_records = await self._store.read_old_store()
-        self._catalog.apply_snapshot(old_records)
-        self._node_catalogs[self._config.node_id].apply_snapshot(old_records)
+        for catalog in self._catalog, self._node_catalogs[self._config.node_id]:
+            # At an equal position the catalog prevails: unlike a SQLite file, it has a checksum.
+            if decode_position(old_records) > catalog.position:
+                catalog.apply_snapshot(old_records)
         old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
         tails = await self._recover_tails(old_records)
         next_versions = [

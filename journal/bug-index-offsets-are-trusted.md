@@ -19,6 +19,7 @@ any more, against 6 before. The search for every row exposed each index that ans
 
 **What remains.** A node does not run that search on an index that a storage node has built. It costs 25 to 90%
 of a build, and guards against memory errors and malicious nodes, which no promise covers.
+`test_an_index_with_wrong_codes_is_not_published` is expected to fail.
 
 **Cost.** Two passes over a shard's row IDs when it is opened. A restore loads and searches each
 shard once.

@@ -24,6 +24,7 @@ Calls to the process, which an independent tester found to have no timeout, now 
 
 **Left:** the freezer of cgroup v1 defers SIGKILL until the thaw. That of v2 does not, according to the
 kernel's manual; only SIGSTOP was run. Systems without POSIX timers keep the old behavior.
+`test_frozen_writer_that_cannot_be_killed_blocks_no_other` mocks such a writer, and is expected to fail.
 
 **Cost.** One more Python process for each storage node of a SQLite cluster, and a round trip over a Unix
 socket for each transaction. The file and its locks are unchanged.

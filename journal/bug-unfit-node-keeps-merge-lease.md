@@ -10,6 +10,7 @@
 **Rejected:** a deadline for a merge's transfers. With slow links everywhere, it would discard every draft.
 
 **Left:** a slow node that already has all inputs still replicates its draft over its link.
+`test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time` is expected to fail.
 
 **Cost.** One more check of the inputs' presence for each version. If every node fails, a retry waits
 2 s more for each node and failure.

@@ -17,7 +17,7 @@ from refbank import Client
 from refbank.errors import UnavailableError
 from refbank.server.config import read_node_config
 from refbank.server.rejoin.stores import open_metadata_store
-from refbank.storage import sqlite_process
+from refbank.storage import sqlite_process, sqlite_store
 from refbank.storage.sqlite_guard import RevisionMarks
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -127,3 +127,29 @@ async def test_store_process_that_is_frozen_within_a_write_blocks_no_other(tmp_p
         with contextlib.suppress(psutil.NoSuchProcess):
             process.resume()
         await asyncio.gather(writes, frozen.close(), other.close())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=UnavailableError,
+    reason="cgroup v1 defers SIGKILL until the thaw, and no process can take over SQLite's locks",
+)
+async def test_frozen_writer_that_cannot_be_killed_blocks_no_other(tmp_path, monkeypatch):
+    frozen, other = (sqlite_store.SqliteStore(tmp_path / "metadata.sqlite") for _ in range(2))
+    for store in frozen, other:
+        await store.transact(puts={"key": b"0"})
+    is_frozen, is_thawed = threading.Event(), threading.Event()
+
+    def freeze_first_writer(_):
+        if not is_frozen.is_set():
+            is_frozen.set()
+            is_thawed.wait()
+
+    monkeypatch.setattr(sqlite_store, "create_total", freeze_first_writer)
+    write = asyncio.create_task(frozen.transact(puts={"key": b"1"}))
+    try:
+        await asyncio.to_thread(wait_until, is_frozen.is_set)
+        assert (await other.transact(puts={"key": b"2"})).succeeded
+    finally:
+        is_thawed.set()
+        await asyncio.gather(write, frozen.close(), other.close())

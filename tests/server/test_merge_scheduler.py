@@ -1,6 +1,7 @@
 """A slow or failing node leaves the merge lease to the others."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -66,3 +67,34 @@ async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatc
 
     first, second, healthy = (find_start_time(*item) for item in schedulers)
     assert healthy < first < second
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the replication of a draft has no deadline"
+)
+def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes, monkeypatch):
+    node, is_replicating, offset_seconds = nodes[0], asyncio.Event(), 0.0
+    call_peer, read_clock = node.call_peer, time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: read_clock() + offset_seconds)
+    draft = Mock(row_count=5, list_blobs=list)
+    monkeypatch.setattr(Publication, "_build_draft", AsyncMock(return_value=draft))
+
+    async def call_peer_slowly(member, method, path, **options):
+        if path.endswith("/blobs"):
+            is_replicating.set()
+            await asyncio.sleep(3000)
+        return await call_peer(member, method, path, **options)
+
+    async def run_merge():
+        nonlocal offset_seconds
+        await node.submit_rows(1)
+        merges, work = await create_scheduler(node)
+        node.call_peer = call_peer_slowly
+        merge = asyncio.create_task(merges._run_merge("p", work))
+        await is_replicating.wait()
+        while offset_seconds < 900:
+            offset_seconds += 10
+            await asyncio.sleep(0.001)
+        assert merge.done()
+
+    asyncio.run(run_merge())

@@ -1,0 +1,30 @@
+"""A merger whose index is corrupt before its digest is computed, as after a memory error."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from refbank.banks import layout
+from refbank.banks.verify import verify_shards
+from refbank.errors import RefbankError
+from refbank.search import ExactIndex
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a merger does not search its new index for every row",
+)
+def test_an_index_with_wrong_codes_is_not_published(publisher, monkeypatch):
+    write_base = layout.write_base
+
+    def write_corrupt_base(blobs, index, sample_ids):
+        arrays = index.get_arrays()
+        arrays["codes"] = np.full_like(arrays["codes"], 0x4F)
+        return write_base(blobs, ExactIndex.from_arrays(arrays), sample_ids)
+
+    monkeypatch.setattr(layout, "write_base", write_corrupt_base)
+    with contextlib.suppress(RefbankError):
+        publisher.publish_random_rows(300)
+    assert publisher.head is None or verify_shards(publisher.store, publisher.head, 1).passed

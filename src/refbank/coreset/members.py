@@ -11,19 +11,24 @@ from refbank.vectors import VectorIds
 _SAMPLE_STRIDE = 64
 
 
+def _sort_ids(vector_ids: VectorIds) -> tuple[VectorIds, Indices]:
+    """Return the ascending `vector_ids`, and the original index of each."""
+    index_bits = len(vector_ids).bit_length()
+    if int(vector_ids.max(initial=0)).bit_length() + index_bits > 63:
+        indices = np.argsort(vector_ids)
+        return vector_ids[indices], indices
+    # Sorting both as one int64 is five times as fast as `argsort`.
+    keys = vector_ids << index_bits | np.arange(len(vector_ids))
+    keys.sort()
+    return keys >> index_bits, keys & (1 << index_bits) - 1
+
+
 class MemberTable:
     def __init__(self, members: Members) -> None:
         self.columns = Members._make(column.copy() for column in members)
         self._free_slots = np.flatnonzero(members.vector_ids < 0)
         # Ascending vector IDs with their slots: of the initial rows, and of the inserted rows.
-        # Sorting them as one integer is five times as fast as `argsort`.
-        slot_bits = len(members.vector_ids).bit_length()
-        keys = members.vector_ids << slot_bits | np.arange(len(members.vector_ids))
-        keys.sort()
-        self._lookups = [
-            (keys >> slot_bits, keys & (1 << slot_bits) - 1),
-            (np.empty(0, np.int64),) * 2,
-        ]
+        self._lookups = [_sort_ids(members.vector_ids), (np.empty(0, np.int64),) * 2]
 
     @property
     def count(self) -> int:

@@ -87,7 +87,7 @@ class GroupNode:
             Screens(AsyncMock(side_effect=UnavailableError("no replica"))),
             ReceiptSigner(lambda: SigningKey("secret")),
         )
-        self.after_merge = AsyncMock()
+        self.after_merge, self.workers = AsyncMock(), SimpleNamespace()
 
     def get_state(self, member):
         return None
@@ -147,7 +147,7 @@ class GroupNode:
         services = MergeServices(
             coordinator=self.coordinator,
             placement=SimpleNamespace(stage_version=AsyncMock(), get_replicas=lambda _: {}),
-            workers=SimpleNamespace(run_function=build_draft),
+            workers=SimpleNamespace(run_function=build_draft, **vars(self.workers)),
             tree_runner=AsyncMock(),
             space=AsyncMock(),
             thread_count=1,

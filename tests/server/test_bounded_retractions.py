@@ -3,6 +3,7 @@
 import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -13,9 +14,10 @@ from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.search import ExactIndex
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
+from refbank.server.cluster.part_types import update_part_type
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.ledger.tail import Tail
-from refbank.server.merging import publication
+from refbank.server.merging import decisions, publication
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.testing import LocalCluster
 
@@ -312,6 +314,51 @@ async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
     await nodes[1].submit_rows(3)  # a resend
     await nodes[0].publish_version()
     await nodes[1].submit_rows(4)
+
+
+@pytest.mark.timeout(120)
+async def test_a_slow_merge_of_removals_ends_a_mandatory_hold(nodes, monkeypatch):
+    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(decisions, "_MAX_UNHELD_SECONDS", 0.0)
+    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_HOLD_SECONDS", 0.0)
+    node, other, _ = nodes
+    await update_part_type(node.coordinator, node.archive.part_type, capacity=1)  # as its drafts
+    receipts = [await node.submit_rows(seed) for seed in (1, 2, 3)]
+    await node.publish_version()
+    await withdraw_row(node, receipts[0].contribution_id)
+    calls = [
+        lambda: withdraw_row(other, receipts[1].contribution_id),
+        lambda: other.retract_contribution(receipts[2]),
+    ]
+
+    async def run_next_call():
+        if calls:
+            await calls.pop(0)()
+
+    monkeypatch.setattr(
+        publication.Publication, "_estimate_retractions", AsyncMock(return_value=[1])
+    )
+    node.after_merge = run_next_call
+    await node.publish_version()
+    assert list_retracted_versions(node) == [0, 0, 2]
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("has_lease", [False, True])
+async def test_all_retractions_yield_to_a_part_type_without_a_worker(nodes, monkeypatch, has_lease):
+    node, build_draft = nodes[0], publication.Publication._build_draft
+    await retract_beyond_budget(node, monkeypatch, 0.001, has_upload=False)
+    node.workers.is_full, node.workers.has_waiting_part_type = True, has_lease
+    node._backlog.pending["q"] = PendingWork(1, lease_changed_at=np.inf if has_lease else -np.inf)
+
+    async def build_budgeted_draft(self, new, **options):
+        if len(new.retractions) > 1:
+            await asyncio.Event().wait()
+        return await build_draft(self, new, **options)
+
+    monkeypatch.setattr(publication.Publication, "_build_draft", build_budgeted_draft)
+    await node.publish_version()
+    assert list_retracted_versions(node) == [0, 2]
 
 
 async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, monkeypatch):

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from refbank.protocol.manifests import encode_manifest
+from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.merging import decisions
@@ -43,6 +44,16 @@ async def test_an_upload_is_published_before_a_slow_resize_ends(nodes, slow_resi
         manifests.append(await node.publish_version())
     assert [manifest.capacity for manifest in manifests] == expected
     assert manifests[1].vector_count == 25
+
+
+async def test_a_slow_resize_yields_to_a_part_type_without_a_worker(nodes, slow_resizes):
+    await (node := nodes[0]).submit_rows(1)
+    await node.publish_version()
+    await update_part_type(node.coordinator, node.archive.part_type, capacity=1)
+    node.workers.is_full = node.workers.has_waiting_part_type = True
+    node._backlog.pending["q"] = PendingWork(1)
+    await node.publish_version()
+    assert node.catalog.heads["p"].resize_step == 1
 
 
 async def test_a_retraction_is_acknowledged_in_a_round_that_was_expected_to_be_short(

@@ -6,6 +6,7 @@ import sys
 import pytest
 import uvloop
 
+from refbank.concurrency import cancel_tasks
 from refbank.errors import UnavailableError
 from refbank.server.workers import priority
 from refbank.server.workers.pool import WorkerPool
@@ -92,3 +93,20 @@ def test_worker_has_idle_priority_only_while_it_progresses(monkeypatch, is_permi
             state.record_sample(core_count)
             idle_flags.append(os.sched_getscheduler(process.pid) == os.SCHED_IDLE)
     assert idle_flags == [is_permitted, *5 * [False], is_permitted]
+
+
+async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
+    pool, calls = WorkerPool(), []
+    monkeypatch.setattr(pool, "_take_worker", lambda _: asyncio.Event().wait())
+
+    async def start_call(part_type):
+        calls.append(asyncio.create_task(pool.run_function(part_type, "os:getpid")))
+        await asyncio.sleep(0)
+
+    while not pool.is_full:
+        await start_call(f"p{len(calls)}")
+    await start_call("p0")
+    assert not pool.has_waiting_part_type
+    await start_call("other")
+    assert pool.has_waiting_part_type
+    await cancel_tasks(calls)

@@ -26,6 +26,7 @@ _MAX_UNHELD_ROUND_COUNT = 3
 _MAX_UNHELD_SECONDS = 150.0
 _MAX_HELD_STATION_SECONDS = 30.0
 _MAX_OPTIONAL_HOLD_SECONDS = 10.0  # below the time for which a request waits for a hold's end
+_MAX_REMOVAL_RELEASE_COUNT = 3  # Each can add a round to the version.
 
 _MAX_RESIZE_SECONDS = 150.0  # for which a new capacity may delay ledger entries
 _RESIZE_STEP_DIVISOR = 4
@@ -146,6 +147,12 @@ def should_release_hold(progress: Progress, now: float) -> bool:
     """Return whether the running round was held only because it was expected to be short."""
     is_long = now - progress.round_started_at > _MAX_OPTIONAL_HOLD_SECONDS
     return is_long and not _needs_hold(progress, progress.round_started_at)
+
+
+def should_release_for_removals(elapsed_seconds: float, release_count: int) -> bool:
+    """Return whether a merge of removals ends any hold, since no admission limits its duration."""
+    is_long = elapsed_seconds > _MAX_OPTIONAL_HOLD_SECONDS
+    return is_long and release_count < _MAX_REMOVAL_RELEASE_COUNT
 
 
 def should_interrupt_resize(

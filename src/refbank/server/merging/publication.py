@@ -82,6 +82,7 @@ class Publication:
         self._merged = Tail()  # with the retractions that `_budget` has deferred
         self._budget = RetractionBudget(INITIAL_BUDGET)
         self._is_resize_postponed = self._is_held = False
+        self._release_count = 0  # of holds, by slow merges of removals
         self._resize_step: int | None = None  # rows that this version may still add or evict
         self._next_resize_step: int | None = None
         self._target_capacity = self._part_type.capacity
@@ -206,6 +207,15 @@ class Publication:
             )
             self._is_held = False
 
+    def _is_blocking_other_part_type(self, now: float) -> bool:
+        """Return whether another part type needs one of this node's workers, which are all busy."""
+        others = [work for name, work in self._backlog.pending.items() if name != self._name]
+        if not (others and self._services.workers.is_full):
+            return False
+        return self._services.workers.has_waiting_part_type or any(
+            now - work.lease_changed_at > decisions.LEASE_SECONDS for work in others
+        )
+
     async def _run_round(self, tail: Tail, progress: decisions.Progress) -> Manifest | None:
         """Return a draft that lists `tail`, or None if the merge is outdated or too slow."""
         new, retracted_ids = tail.subtract(self._merged), set[str]()
@@ -229,7 +239,10 @@ class Publication:
                     await self._release_hold()
                 is_resizing = resized_count and not self._is_resize_postponed
                 if is_resizing and decisions.should_interrupt_resize(
-                    progress, self._is_held, has_entries, now
+                    progress,
+                    self._is_held,
+                    has_entries or self._is_blocking_other_part_type(now),
+                    now,
                 ):
                     self._log_step("interrupted a resize")
                     self._resize_step = 0
@@ -360,9 +373,15 @@ class Publication:
         """Apply the removals of `new` to `base`, which has its uploads. None after `deadline`."""
         merge = asyncio.create_task(self._build_draft(replace(new, contributions=()), base=base))
         merged_count = len(self._merged.contributions) + len(new.contributions)
+        started_at = time.monotonic()
         try:
             while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
                 work, now = self._backlog.pending.get(self._name), time.monotonic()
+                if self._is_held and decisions.should_release_for_removals(
+                    now - started_at, self._release_count
+                ):
+                    await self._release_hold()
+                    self._release_count += not self._is_held
                 tail, publication_seconds = work.tail if work else new, 0.0
                 if is_delaying := bool(merged_count or tail.contributions):
                     unmerged = replace(tail, contributions=tail.contributions[merged_count:])
@@ -370,7 +389,8 @@ class Publication:
                     publication_seconds += now - work.waiting_since if work else 0.0
                 elif yields_to_removals:
                     is_delaying = has_urgent_removal(tail, await self._poll_priorities())
-                if deadline.is_exceeded(is_delaying, publication_seconds, now):
+                    is_delaying |= self._is_blocking_other_part_type(now)
+                if deadline.is_exceeded(is_delaying or self._is_held, publication_seconds, now):
                     self._log_step("interrupted a merge of removals")
                     return None
             return merge.result()

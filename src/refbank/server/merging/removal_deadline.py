@@ -35,8 +35,7 @@ class RemovalDeadline:
 
     def is_exceeded(self, is_delaying: bool, publication_seconds: float, now: float) -> bool:
         """`publication_seconds` is the oldest upload's expected latency if the attempt ends now."""
-        if is_delaying:
-            self.delaying_since = min(self.delaying_since, now)
+        self.delaying_since = min(self.delaying_since, now) if is_delaying else math.inf
         return (
             now - self.delaying_since >= self.max_delay_seconds
             or publication_seconds > MAX_PUBLICATION_SECONDS

@@ -97,7 +97,8 @@ class WorkerPool:
 
     def __init__(self) -> None:
         worker_count = read_total_memory_bytes() // _MEMORY_BYTES_PER_WORKER
-        self._slots = asyncio.Semaphore(min(max(worker_count, 2), 4))
+        self._slot_count = min(max(worker_count, 2), 4)
+        self._slots = asyncio.Semaphore(self._slot_count)
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
         # By part type and function, until that call succeeds.
@@ -106,6 +107,10 @@ class WorkerPool:
     @property
     def is_full(self) -> bool:
         return self._slots.locked()
+
+    @property
+    def has_waiting_part_type(self) -> bool:
+        return sum(lock.locked() for lock in self._part_type_locks.values()) > self._slot_count
 
     def list_problems(self, node_id: str) -> Iterator[Problem]:
         for (part_type, _), failed_at in self._out_of_memory_at.items():

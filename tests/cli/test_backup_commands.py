@@ -14,6 +14,7 @@ from refbank.client.restore import RestoreClient
 from refbank.concurrency import run_coroutine
 from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.credentials import create_credential, read_claims
+from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
@@ -104,20 +105,53 @@ def test_restore_numbers_above_a_backup_from_a_later_clock(cli, old_cluster, pub
         assert publish_part_type(client, "hood").version > lost_version
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backup does not show the IDs of later vectors"
-)
 def test_restore_gives_no_lost_vector_id_to_another_row(cli, old_cluster, publish_part_type):
     client = old_cluster.create_client()
     publish_part_type(client, "door")
     cli.read_text("backup", "backup")
     publish_part_type(client, "door", 2)
-    lost_id = client.list_contributions("door")[-1].first_vector_id
+    publish_part_type(client, "hood", 2)
+    lost_ids = {name: int(client.export_vector_ids(name)[-1]) for name in ("door", "hood")}
     old_cluster.close()
-    with LocalCluster("restored", 1) as cluster:
-        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
-        publish_part_type(client := cluster.create_client(), "door", 3)
-        assert client.list_contributions("door")[-1].first_vector_id != lost_id
+    for directory in ("restored", "restored-again"):
+        with LocalCluster(directory, 1) as cluster:
+            cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+            client = cluster.create_client()
+            for name, lost_id in lost_ids.items():
+                manifest = publish_part_type(client, name, 3)
+                records = client.list_contributions(name)
+                assert lost_id < records[-1].first_vector_id < 2**53
+                assert manifest.vector_count == sum(r.receipt.row_count for r in records)
+                with pytest.raises(NotFoundError, match=f"no vector_id={lost_id}"):
+                    client.trace_vector(name, lost_id)
+                lost_ids[name] = last_id = manifest.next_vector_id - 1
+                assert client.trace_vector(name, last_id).receipt == records[-1].receipt
+
+
+def test_a_bank_with_skipped_vector_ids_is_recomputed_and_verified(
+    cli, old_cluster, publish_part_type
+):
+    publish_part_type(old_cluster.create_client(), "door")
+    cli.read_text("backup", "backup")
+    old_cluster.close()
+    for sequence in (2, 3):
+        with LocalCluster(f"restored-{sequence}", 1) as cluster:
+            client, options = cluster.create_client(), ("-c", cluster.client_config_path)
+            cli.read_text("restore", "backup", *options)
+            publish_part_type(client, "door", sequence)
+            record = client.list_contributions("door")[1]
+            contribution_id = record.receipt.contribution_id
+            rows = RowSelection(contribution_id=contribution_id, row_indices=(sequence,))
+            client.withdraw_rows("door", [rows], reason="a scratch")
+            client.wait_until_retracted("door", contribution_id)
+            vector_ids = client.export_vector_ids("door").tolist()
+            assert record.first_vector_id + sequence not in vector_ids and vector_ids[-1] > 2**32
+            scores = client.score_patches("door", client.export_vectors("door"))
+            assert scores.vector_ids.tolist() == vector_ids
+            cli.read_text("verify", "door", *options)
+            cli.read_text("backup", "backup", *options)
+            checkpoint_digest = client.get_manifest("door").checkpoint[-1]
+            open_backup_blobs(Path("backup"), "door").delete(checkpoint_digest)
 
 
 @pytest.mark.parametrize("keeps_id", [True, False])

@@ -225,7 +225,7 @@ def test_memory_is_bounded_when_the_whole_history_is_rescored(
     bank.merge(retracted_ids=range(5000, 5100))
     index = ExactIndex.build(bank.vectors[bank.member_ids], row_ids=bank.member_ids)
     source = sources.ArraySource(bank.vectors)
-    bank.state = recompute_state(index, source, 5100, np.arange(5000, 5100))
+    bank.state = recompute_state(index, source, [range(5100)], np.arange(5000, 5100))
     bank.merge(rng.random((100, 3)))
     assert max(resident_counts) <= 2 * 200 + 50
 

@@ -404,7 +404,9 @@ def test_orphans_of_a_reused_name_return_with_any_number_of_withdrawals(open_clu
             "b": client.wait_until_published(lost, **LIMIT),
         }
         for name, version in versions.items():
-            assert client.export_vector_ids(name, version).tolist() == list(range(67, 100))
+            (record,) = client.list_contributions(name)
+            row_indices = client.export_vector_ids(name, version) - record.first_vector_id
+            assert row_indices.tolist() == list(range(67, 100))
             run_command("verify", name, *options)
 
 

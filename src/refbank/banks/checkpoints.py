@@ -84,7 +84,7 @@ def read_checkpoint(blobs: BlobStore, manifest: Manifest) -> Checkpoint:
         for digest, run in zip(manifest.checkpoint, description.runs, strict=False)
     ]
     state = CoverageState(
-        manifest.vector_count,
+        manifest.next_vector_id,
         members,
         Assignments._make(last[f"resident_{name}"].copy() for name in Assignments._fields),
         tuple(runs),

@@ -13,6 +13,7 @@ from refbank.banks.tables import RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
     Contribution,
     LedgerChunk,
@@ -51,6 +52,7 @@ class DraftLedger:
         contributions: Sequence[Contribution],
         retractions: Sequence[Retraction],
         withdrawals: Sequence[Withdrawal] = (),
+        min_vector_id: int = 0,
     ) -> None:
         if base is not None and base.version > version:
             raise ConflictError(f"version={version} is below the base's version={base.version}")
@@ -65,10 +67,12 @@ class DraftLedger:
         if self.parent is not None:
             store.extend_history(self.parent)
 
-        self.first_new_id = self.vector_count = base.vector_count if base else 0
+        self.vector_count = base.vector_count if base else 0
+        self.first_new_id = max(base.next_vector_id if base else 0, min_vector_id)
+        self.skipped_id_count = self.first_new_id - self.vector_count
         self._new_entries = []
         for contribution in contributions:
-            entry = LedgerEntry(contribution=contribution, first_vector_id=self.vector_count)
+            entry = LedgerEntry(contribution=contribution, first_vector_id=self.next_vector_id)
             self._new_entries.append(entry)
             self.vector_count += contribution.receipt.row_count
         # The history can be ahead of `parent` if another node has committed meanwhile.
@@ -105,6 +109,17 @@ class DraftLedger:
         is_new = self.added["first_vector_id"] >= self.first_new_id
         is_new_and_live = is_new & ~self.is_retracted[committed_count:]
         self.new_live_ids = list_vector_ids(self.added[is_new_and_live])
+
+    @property
+    def next_vector_id(self) -> int:
+        return self.vector_count + self.skipped_id_count
+
+    def list_earlier_id_ranges(self) -> list[range]:
+        """Return the IDs of the base's vectors, as maximal ascending ranges."""
+        tables = self.committed, self.added[self.added["first_vector_id"] < self.first_new_id]
+        starts = np.concatenate([table["first_vector_id"] for table in tables])
+        stops = starts + np.concatenate([table["row_count"] for table in tables])
+        return [range(*bounds) for bounds in np.setxor1d(starts, stops).reshape(-1, 2).tolist()]
 
     def _list_vector_ids(self, indices: RowIndices) -> VectorIds:
         """`indices` ascend."""
@@ -169,10 +184,11 @@ class DraftLedger:
             )
             entries.append(msgspec.structs.replace(entry, novelty=novelty))
         withdrawals = self._inherited.withdrawals + self._new_withdrawals
+        format_version = WITHDRAWING_LEDGER_FORMAT_VERSION if withdrawals else LEDGER_FORMAT_VERSION
+        if self.skipped_id_count:
+            format_version = SPARSE_LEDGER_FORMAT_VERSION
         chunk = LedgerChunk(
-            format_version=WITHDRAWING_LEDGER_FORMAT_VERSION
-            if withdrawals
-            else LEDGER_FORMAT_VERSION,
+            format_version=format_version,
             withdrawals=withdrawals,
             entries=tuple(entries),
             retractions=self._inherited.retractions + self._new_retractions,

@@ -122,6 +122,7 @@ class History:
         self._by_station = RowIndex(lambda rows: rows["station_index"])
         self._station_totals = StationTotals()
         self._log_size = 0
+        self.vector_count = 0
         self._withdrawal_versions: dict[str, int] = {}  # by withdrawal ID
         self._withdrawing_versions: dict[int, list[int]] = {}  # by first vector ID
         self.retracted_version = 0  # the newest version that applies a retraction or a withdrawal
@@ -158,6 +159,8 @@ class History:
 
     def _apply_frame(self, frame: _Frame) -> None:
         self._contributions.append_rows(frame.contributions)
+        added = np.frombuffer(frame.contributions, CONTRIBUTION_DTYPE)
+        self.vector_count += int(added["row_count"].sum())
         table, item = self._contributions.rows, frame.digests
         if indices := frame.retracted_indices:
             table["retracted_version"][indices] = self.retracted_version = item.version

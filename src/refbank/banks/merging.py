@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import zip_longest
 from pathlib import Path
 
@@ -159,6 +160,7 @@ def build_draft(
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
+    min_vector_id: int = 0,
 ) -> Manifest:
     """Write a certified draft of `version` and return its manifest.
 
@@ -167,11 +169,14 @@ def build_draft(
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
+    The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
     """
     store = _open_store(directory)
     blobs = store.blobs
     try:
-        ledger = DraftLedger(store, base, version, contributions, retractions, withdrawals)
+        ledger = DraftLedger(
+            store, base, version, contributions, retractions, withdrawals, min_vector_id
+        )
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
@@ -185,7 +190,7 @@ def build_draft(
         index = ExactIndex.build(reader.read_vectors(ids), row_ids=ids, thread_count=thread_count)
         retracted_ids = ledger.list_earlier_retracted_ids()
         state = recompute_state(
-            index, reader, base.vector_count, retracted_ids, write_run, thread_count
+            index, reader, ledger.list_earlier_id_ranges(), retracted_ids, write_run, thread_count
         )
         indexes, checkpoint = [index], Checkpoint(state)
     else:
@@ -193,7 +198,7 @@ def build_draft(
         checkpoint = read_checkpoint(blobs, base)
 
     # New vectors that are already retracted are not scored.
-    new_count, live_ids = ledger.vector_count - ledger.first_new_id, ledger.new_live_ids
+    new_count, live_ids = ledger.next_vector_id - ledger.first_new_id, ledger.new_live_ids
     distances, nearest_ids, proposal = np.full(new_count, np.inf), np.full(new_count, -1), None
     live = live_ids - ledger.first_new_id
     if task_outputs:
@@ -203,7 +208,7 @@ def build_draft(
     else:
         distances[live], nearest_ids[live] = score_vectors(indexes, reader, live_ids, thread_count)
     result = repair_bank(
-        checkpoint.state,
+        replace(checkpoint.state, vector_count=ledger.first_new_id),
         indexes,
         reader,
         distances,
@@ -277,6 +282,7 @@ def build_draft(
         rows_digest=rows_digest,
         contribution_count=len(ledger.is_retracted),
         vector_count=ledger.vector_count,
+        skipped_vector_id_count=ledger.skipped_id_count,
         coverage_radius=result.coverage_radius,
         separation=result.separation,
         epsilon=part_type.epsilon,

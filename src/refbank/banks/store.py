@@ -11,6 +11,7 @@ from refbank.banks.history import History
 from refbank.formats import decode_record
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
     LedgerChunk,
 )
@@ -37,7 +38,11 @@ def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:
 
 
 def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
-    versions = (LEDGER_FORMAT_VERSION, WITHDRAWING_LEDGER_FORMAT_VERSION)
+    versions = (
+        LEDGER_FORMAT_VERSION,
+        WITHDRAWING_LEDGER_FORMAT_VERSION,
+        SPARSE_LEDGER_FORMAT_VERSION,
+    )
     return decode_record(blobs.read(digest), LedgerChunk, versions, "the ledger chunk")
 
 

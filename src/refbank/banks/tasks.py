@@ -63,12 +63,13 @@ def plan_merge_tasks(
     base: Manifest | None,
     contributions: Sequence[Contribution],
     retracted_ids: Collection[str] = (),
+    min_vector_id: int = 0,
 ) -> TaskTree | None:
     """Return the tasks that merge `contributions` against `base`; None if there are none.
 
     A contribution whose ID is in `retracted_ids` gets its vector IDs, but no task reads it.
     """
-    leaves, first_vector_id = [], base.vector_count if base else 0
+    leaves, first_vector_id = [], max(base.next_vector_id if base else 0, min_vector_id)
     for contribution in contributions:
         receipt = contribution.receipt
         key = compute_digest_key(receipt.digest)

@@ -131,9 +131,11 @@ class _Verifier:
         identities: set[tuple[str | int, ...]] = set()
         retracted: set[str] = set()
         row_counts: dict[str, int] = {}  # by contribution ID
-        entry_count = vector_count = error_count = 0
+        entry_count = vector_count = skipped_count = error_count = 0
         previous = None
         for manifest, chunk in zip(self._chain, self._chunks, strict=True):
+            error_count += manifest.skipped_vector_id_count < skipped_count
+            skipped_count = manifest.skipped_vector_id_count
             sequence_keys: set[tuple[str, int]] = set()
             for entry in chunk.entries:
                 receipt = entry.contribution.receipt
@@ -145,7 +147,8 @@ class _Verifier:
                 }
                 if _was_recovered(receipt, manifest, previous):
                     keys.remove(sequence_key)
-                error_count += entry.first_vector_id != vector_count or bool(keys & identities)
+                expected_id = vector_count + skipped_count
+                error_count += entry.first_vector_id != expected_id or bool(keys & identities)
                 identities |= keys
                 row_counts[receipt.contribution_id] = receipt.row_count
                 entry_count, vector_count = entry_count + 1, vector_count + receipt.row_count
@@ -169,13 +172,16 @@ class _Verifier:
 
     def _check_rows(self, row_ids: VectorIds) -> Check:
         manifest = self._manifest
-        first_ids = [*(entry.first_vector_id for entry in self._entries), manifest.vector_count]
+        first_ids = [*(entry.first_vector_id for entry in self._entries), manifest.next_vector_id]
         is_valid = np.array([False, *(not self._is_retracted(e) for e in self._entries), False])
         withdrawn_ids = [
             e.first_vector_id + i for e in self._entries for i in self._list_withdrawn_rows(e)
         ]
+        stops = [e.first_vector_id + e.contribution.receipt.row_count for e in self._entries]
+        owners = np.searchsorted(first_ids, row_ids, "right")
         invalid_count = np.count_nonzero(
-            ~is_valid[np.searchsorted(first_ids, row_ids, "right")]
+            ~is_valid[owners]
+            | (row_ids >= np.array([0, *stops, 0])[owners])
             | np.isin(row_ids, withdrawn_ids)
         )
         passed = invalid_count == 0 and len(row_ids) == manifest.row_count <= manifest.capacity

@@ -1,8 +1,11 @@
-"""Chooses the first version number after a restore or a recovery. No I/O."""
+"""Chooses the first version number and vector ID after a restore or a recovery. No I/O."""
 
 from __future__ import annotations
 
 _MIN_ELAPSED_SECONDS = 1.0
+# Vector IDs stay below 2**53, and thus exact in every JSON parser, until the year 2093.
+_ORIGIN_MILLISECONDS = 1_700_000_000_000
+_VECTOR_IDS_PER_MILLISECOND = 4096
 
 
 def compute_unused_version(version: int, published_at: float, now: float) -> int:
@@ -13,3 +16,12 @@ def compute_unused_version(version: int, published_at: float, now: float) -> int
     """
     elapsed_seconds = max(now - published_at, _MIN_ELAPSED_SECONDS)
     return max(int(1000 * max(now, published_at)), version + int(1000 * elapsed_seconds))
+
+
+def compute_unused_vector_id(first_version: int) -> int:
+    """Return a vector ID above those of all versions below `first_version`.
+
+    `first_version` is a result of `compute_unused_version`; for a small number, return 0. A part
+    type merges far fewer than 4 million vectors a second, averaged since the previous restore.
+    """
+    return max(first_version - _ORIGIN_MILLISECONDS, 0) * _VECTOR_IDS_PER_MILLISECOND

@@ -119,12 +119,12 @@ def repair_bank(
 def recompute_state(
     index: ExactIndex,
     source: VectorSource,
-    vector_count: int,
+    id_ranges: Sequence[range],
     retracted_vector_ids: VectorIds,
     write_run: RunWriter = MemoryRun,
     thread_count: int = 1,
 ) -> CoverageState:
-    """Return the coverage state of the first `vector_count` vectors in the bank `index`."""
+    """Return the coverage state of the vectors of the ascending `id_ranges` in bank `index`."""
     member_ids = index.get_row_ids()
     members = Members.create_free(len(member_ids))._replace(vector_ids=member_ids)
     state = replace(CoverageState.create_empty(), members=members)
@@ -133,13 +133,14 @@ def recompute_state(
         bank.retract_vectors(retracted_vector_ids)
     bank.rescore_members(np.arange(len(member_ids)))
     batches = (
-        np.arange(start, min(start + READ_BATCH_ROW_COUNT, vector_count))
-        for start in range(0, vector_count, READ_BATCH_ROW_COUNT)
+        np.arange(start, min(start + READ_BATCH_ROW_COUNT, id_range.stop))
+        for id_range in id_ranges
+        for start in id_range[::READ_BATCH_ROW_COUNT]
     )
     bank.load_assignments(
         Assignments.create_uncovered(ids[find_positions(member_ids, ids) < 0]) for ids in batches
     )
-    return bank.save_state(vector_count)
+    return bank.save_state(id_ranges[-1].stop if id_ranges else 0)
 
 
 class _Repair:

@@ -98,7 +98,7 @@ class Run(NamedTuple):
 class CoverageState:
     """Each vector that is not retracted is a member, is resident, or is in one member's cell."""
 
-    vector_count: int
+    vector_count: int  # including skipped IDs, so it is the ID of the next vector
     members: Members
     resident: Assignments  # those with the largest distances, by ascending vector ID
     runs: tuple[Run, ...]

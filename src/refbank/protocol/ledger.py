@@ -16,6 +16,7 @@ from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
 LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
+SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
 # The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 

@@ -39,7 +39,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     row_count: int
     rows_digest: str  # BLAKE3 of the ascending little-endian int64 vector IDs of the rows
     contribution_count: int  # all versions so far, retracted contributions included
-    vector_count: int  # likewise; also the next unused vector ID
+    vector_count: int  # likewise
 
     # The certificate.
     coverage_radius: float
@@ -63,7 +63,13 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     router_row_count: int = 0  # rows of the bank that the router was trained on
     router_change_count: int = 0  # rows added or removed since then
 
+    skipped_vector_id_count: int = 0  # by restores and recoveries, as lost versions may have them
+
     digest: str = ""  # of the encoded manifest, which omits this field
+
+    @property
+    def next_vector_id(self) -> int:
+        return self.vector_count + self.skipped_vector_id_count
 
     def list_recomputable_blobs(self) -> list[str]:
         segments = [digest for shard in self.shards for digest in shard.list_blobs()]

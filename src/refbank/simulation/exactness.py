@@ -75,15 +75,20 @@ def check_answers(
     patch_versions = np.concatenate([[a.version] * len(a.patches) for a in answers])
     versions, version_indices = np.unique(patch_versions, return_inverse=True)
     entries = _list_ledger_entries(client, name, int(versions[-1]))
-    vector_count = sum(entry.contribution.receipt.row_count for entry in entries)
-    is_member = np.zeros((len(versions), vector_count), bool)
+    # The IDs have gaps after a restore, so `is_member` has a column for each ledger position.
+    first_ids = np.array([entry.first_vector_id for entry in entries])
+    starts = np.cumsum([0, *(entry.contribution.receipt.row_count for entry in entries)])
+    is_member = np.zeros((len(versions), starts[-1]), bool)
     for index, version in enumerate(versions.tolist()):
-        is_member[index, client.export_vector_ids(name, version)] = True
+        row_ids = client.export_vector_ids(name, version)
+        owners = first_ids.searchsorted(row_ids, "right") - 1
+        is_member[index, starts[owners] + row_ids - first_ids[owners]] = True
     named_distances = np.full(len(patches), np.inf)  # to the rows that `vector_ids` names
 
     def scan_contribution(entry: LedgerEntry) -> Distances:
         vectors, first_id = _download_vectors(client, entry), entry.first_vector_id
-        members = is_member[:, first_id : first_id + len(vectors)]
+        start = starts[first_ids.searchsorted(first_id)]
+        members = is_member[:, start : start + len(vectors)]
         is_common = members.all(axis=0)
         nearest = compute_nearest_distances(patches, vectors[is_common])
         for index, version_members in enumerate(members):
@@ -91,7 +96,7 @@ def check_answers(
             others = compute_nearest_distances(patches[selected], rows)
             nearest[selected] = np.minimum(nearest[selected], others)
         named = np.flatnonzero((vector_ids >= first_id) & (vector_ids < first_id + len(vectors)))
-        named = named[is_member[version_indices[named], vector_ids[named]]]
+        named = named[members[version_indices[named], vector_ids[named] - first_id]]
         differences = vectors[vector_ids[named] - first_id].astype(np.float64) - patches[named]
         named_distances[named] = np.linalg.norm(differences, axis=1)
         return nearest

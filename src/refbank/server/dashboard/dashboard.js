@@ -42,7 +42,8 @@ async function fetchRecentContributions(prefix, manifests) {
   const [head, oldest] = [manifests[0], manifests.at(-1)];
   const maxCount = head.contribution_count - RECENT_CONTRIBUTION_COUNT;
   const previous = manifests.find((manifest) => manifest.contribution_count <= maxCount);
-  const firstVectorId = previous?.vector_count ?? (oldest.previous_digest ? oldest.vector_count : 0);
+  const base = previous ?? (oldest.previous_digest ? oldest : null);
+  const firstVectorId = (base?.vector_count ?? 0) + (base?.skipped_vector_id_count ?? 0);
   const path = `${prefix}/versions/${head.version}/contributions?after_vector_id=${firstVectorId - 1}`;
   return (await fetchJson(path)).body;
 }

@@ -19,6 +19,7 @@ from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.contributions import ContributionTable
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.tasks import plan_merge_tasks
+from refbank.banks.version_numbers import compute_unused_vector_id
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
@@ -451,15 +452,26 @@ class Publication:
             return False
         return True
 
+    def _select_min_vector_id(self) -> int:
+        """A version that skips the numbers of lost versions also skips their vector IDs."""
+        if self._version == self._head_version + 1:
+            return 0
+        coordinator, group = self._archive.coordinator, self._part_type.group
+        members = (member for member in coordinator.catalog.list_members() if member.group == group)
+        states = map(coordinator.peers.get_state, members)
+        if any(state and state.members_revision == -1 for state in states):
+            return 0  # A release before 0.5.0 cannot read a ledger with a gap.
+        return compute_unused_vector_id(self._version)
+
     async def _build_draft(
         self, new: Tail, *, base: Manifest | None, recompute: bool = False
     ) -> Manifest:
         archive, services = self._archive, self._services
-        task_outputs = []
+        task_outputs, min_vector_id = [], self._select_min_vector_id()
         if not recompute:
             await archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
             if tree := plan_merge_tasks(
-                self._part_type, base, new.contributions, new.retracted_ids
+                self._part_type, base, new.contributions, new.retracted_ids, min_vector_id
             ):
                 segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
                 bank_blobs = [base.digest, *segments] if base else []
@@ -493,6 +505,7 @@ class Publication:
                 recompute=recompute,
                 compaction=self.compaction,
                 may_compact=may_compact,
+                min_vector_id=min_vector_id,
             )
         )
         await archive.collector.protect_blobs(draft.list_blobs(), self._head_version)

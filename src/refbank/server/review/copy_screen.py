@@ -17,7 +17,7 @@ from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
-from refbank.server.review.ledger_view import LedgerView, count_vectors, read_tail
+from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.removed_rows import MAX_REMOVAL_COUNT, Removal, RemovedRows
 from refbank.system.memory import release_free_memory
 from refbank.vectors import VectorIds, Vectors
@@ -71,7 +71,7 @@ class CopyScreen:
         pending = await read_tail(self._archive, prefixes)
         if not history.retracted_version and not pending.list_entries():
             return None
-        magnitude = count_vectors(history.get_table()).bit_length()
+        magnitude = history.vector_count.bit_length()
         state = (pending, history.retracted_version, history.discard_count, magnitude)
         async with self._cache_lock:
             cached_state, removed = self._cache
@@ -100,8 +100,7 @@ class CopyScreen:
             return None
         # The sample lacks most live rows, such as a copy that an administrator has approved.
         nearest_ids, view = await self._search_bank(copies.rows), await self._read_view()
-        newest_count = min(_MAX_NEWEST_BYTES // vectors[0].nbytes, view.vector_count)
-        newest_ids = np.arange(view.vector_count - newest_count, view.vector_count)
+        newest_ids = view.list_newest_ids(_MAX_NEWEST_BYTES // vectors[0].nbytes)
         live_rows = await self._archive.fetcher.read_locally(
             view.read_live_rows, np.union1d(nearest_ids, newest_ids)
         )

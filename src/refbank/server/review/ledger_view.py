@@ -18,8 +18,16 @@ from refbank.server.ledger.tail import Tail
 from refbank.vectors import VectorIds, Vectors
 
 
-def count_vectors(table: ContributionTable) -> int:
+def _get_next_vector_id(table: ContributionTable) -> int:
     return int(table[-1]["first_vector_id"] + table[-1]["row_count"]) if len(table) else 0
+
+
+def _find_vector_ids(first_ids: VectorIds, sizes: VectorIds, positions: VectorIds) -> VectorIds:
+    """Return the IDs at `positions` of the concatenated ranges with `first_ids` and `sizes`."""
+    ends = sizes.cumsum()
+    owners = ends.searchsorted(positions, "right")
+    vector_ids: VectorIds = first_ids[owners] + positions - (ends - sizes)[owners]
+    return vector_ids
 
 
 async def read_tail(archive: Archive, prefixes: Sequence[str] = ()) -> Tail:
@@ -37,7 +45,7 @@ class LedgerView:
     def __init__(self, archive: Archive, tail: Tail) -> None:
         history = archive.store.history
         self.committed = table = history.get_table()
-        entries, self.vector_count = [], count_vectors(table)
+        entries, self._next_id = [], _get_next_vector_id(table)
         for contribution in tail.contributions:
             # A version that was committed since the read of `tail` already lists some.
             if (
@@ -45,9 +53,9 @@ class LedgerView:
                 <= history.find_indices([contribution.receipt.contribution_id])[0]
                 < len(table)
             ):
-                entry = LedgerEntry(contribution=contribution, first_vector_id=self.vector_count)
+                entry = LedgerEntry(contribution=contribution, first_vector_id=self._next_id)
                 entries.append(entry)
-                self.vector_count += contribution.receipt.row_count
+                self._next_id += contribution.receipt.row_count
         self.added, _ = history.create_extension(entries, 0)
         self.station_ids = list(
             dict.fromkeys(
@@ -80,7 +88,7 @@ class LedgerView:
 
     def _find_owners(self, vector_ids: VectorIds) -> ContributionTable:
         """Return the contribution of each of the ascending `vector_ids`."""
-        parts = np.split(vector_ids, [vector_ids.searchsorted(count_vectors(self.committed))])
+        parts = np.split(vector_ids, [vector_ids.searchsorted(_get_next_vector_id(self.committed))])
         return np.concatenate(
             [
                 table[table["first_vector_id"].searchsorted(ids, "right") - 1]
@@ -96,27 +104,38 @@ class LedgerView:
         return newest
 
     def list_withdrawn(self, count: int) -> list[tuple[np.void, list[int]]]:
-        """Return the newest `count` contributions that have withdrawn rows, with their IDs."""
-        vector_ids = np.unique(np.array(self.withdrawn_ids, np.int64))
-        owners = self._find_owners(vector_ids := vector_ids[vector_ids < self.vector_count])
-        starts = np.flatnonzero(np.diff(owners["first_vector_id"], prepend=-1))[-count:]
+        """Return the `count` contributions with the last withdrawals, with their withdrawn IDs."""
+        newest_first = np.array(self.withdrawn_ids[::-1], np.int64)
+        vector_ids, ranks = np.unique(newest_first[newest_first < self._next_id], return_index=True)
+        owners = self._find_owners(vector_ids)
+        starts = np.flatnonzero(np.diff(owners["first_vector_id"], prepend=-1))
         groups = np.split(vector_ids, starts)[1:]
-        return [(row, ids.tolist()) for row, ids in zip(owners[starts], groups, strict=True)]
+        selected = np.argsort(-np.minimum.reduceat(ranks, starts))[-count:]
+        return [(owners[starts[index]], groups[index].tolist()) for index in selected]
+
+    def list_newest_ids(self, count: int) -> VectorIds:
+        """Return the ascending IDs of the last `count` rows, live or not."""
+        rows = np.concatenate([self.committed[-count:], self.added])
+        total = int(rows["row_count"].sum())
+        positions = np.arange(max(total - count, 0), total)
+        return _find_vector_ids(rows["first_vector_id"], rows["row_count"], positions)
 
     def sample_live_ids(self, count: int) -> VectorIds:
         """Return the ascending IDs of up to `count` rows, drawn uniformly from the live ones."""
         tables = (self.committed, self.added)
         sizes = np.concatenate([t["row_count"] * ~self._is_retracted(t) for t in tables])
-        first_ids, ends = np.concatenate([t["first_vector_id"] for t in tables]), sizes.cumsum()
+        first_ids = np.concatenate([t["first_vector_id"] for t in tables])
         total = int(sizes.sum())
         positions = np.sort(np.random.default_rng(0).choice(total, min(total, count), False))
-        owners = ends.searchsorted(positions, "right")
-        vector_ids = first_ids[owners] + positions - (ends - sizes)[owners]
+        vector_ids = _find_vector_ids(first_ids, sizes, positions)
         return np.setdiff1d(vector_ids, np.array(self.withdrawn_ids, np.int64))
 
     def read_live_rows(self, vector_ids: VectorIds) -> Vectors:
         """Return the rows of those ascending `vector_ids` that exist and are not removed."""
-        vector_ids = vector_ids[(vector_ids >= 0) & (vector_ids < self.vector_count)]
-        is_retracted = self._is_retracted(self._find_owners(vector_ids))
+        vector_ids = vector_ids[(vector_ids >= 0) & (vector_ids < self._next_id)]
+        owners = self._find_owners(vector_ids)
+        row_indices = vector_ids - owners["first_vector_id"]
+        exists = (row_indices >= 0) & (row_indices < owners["row_count"])
+        is_retracted = self._is_retracted(owners)
         is_withdrawn = np.isin(vector_ids, self.withdrawn_ids)
-        return self.reader.read_vectors(vector_ids[~is_retracted & ~is_withdrawn])
+        return self.reader.read_vectors(vector_ids[exists & ~is_retracted & ~is_withdrawn])

@@ -18,7 +18,7 @@ from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Tail
 from refbank.server.review.copy_screen import CopyScreen, ScoreBank
-from refbank.server.review.ledger_view import LedgerView, count_vectors, read_tail
+from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.outliers import Reference
 from refbank.server.review.screening_rule import (
     AcceptedRows,
@@ -37,15 +37,15 @@ _OLDER_ROW_COUNT = 4096
 
 
 def sample_single_rows(table: ContributionTable, count: int) -> ContributionTable:
-    """Return entries of one row each, for `count` evenly spaced rows of the gapless `table`."""
+    """Return entries of one row each, for `count` evenly spaced rows of `table`."""
     if len(table) == 0:
         return table
-    vector_count = count_vectors(table)
-    vector_ids = np.unique(((np.arange(count) + 0.5) * (vector_count / count)).astype(np.int64))
-    sample: ContributionTable = table[
-        table["first_vector_id"].searchsorted(vector_ids, "right") - 1
-    ]
-    sample["first_vector_id"], sample["row_count"] = vector_ids, 1
+    ends = table["row_count"].cumsum()
+    positions = np.unique(((np.arange(count) + 0.5) * (ends[-1] / count)).astype(np.int64))
+    owners = ends.searchsorted(positions, "right")
+    sample: ContributionTable = table[owners]
+    sample["first_vector_id"] += sample["row_count"] - (ends[owners] - positions)
+    sample["row_count"] = 1
     return sample
 
 
@@ -54,6 +54,7 @@ class _Snapshot:
     head: tuple[int, str] | None
     tail: Tail
     removal_state: tuple[int, int]  # the history's `retracted_version` and `discard_count`
+    vector_count: int  # of the history
     view: LedgerView
     accepted: AcceptedRows
     reference: Reference | None
@@ -69,7 +70,7 @@ class Screen:
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
         head, removal_state = self._store.history.get_head(), self._get_removal_state()
-        view = LedgerView(self._archive, tail)
+        vector_count, view = self._store.history.vector_count, LedgerView(self._archive, tail)
         table, added = view.committed, view.added
         older, newest = table[:-_NEWEST_COUNT], np.concatenate([table[-_NEWEST_COUNT:], added])
         sample = sample_single_rows(older, _OLDER_ROW_COUNT)
@@ -79,23 +80,22 @@ class Screen:
             view.reader.read_vectors,
             self._archive.part_type.capacity,
             live_sample,
-            count_vectors(older) * len(live_sample) // max(len(sample), 1),
+            int(older["row_count"].sum()) * len(live_sample) // max(len(sample), 1),
             view.withdrawn_ids,
         )
         reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None
         if len(older):  # The node's allocator would keep the memory of this work for good.
             release_free_memory()
-        return _Snapshot(head, tail, removal_state, view, accepted, reference)
+        return _Snapshot(head, tail, removal_state, vector_count, view, accepted, reference)
 
     def _get_removal_state(self) -> tuple[int, int]:
         return self._store.history.retracted_version, self._store.history.discard_count
 
     def _is_recent(self, snapshot: _Snapshot) -> bool:
         """More accepted rows would hardly change its reference, and none has been removed."""
-        vector_count = count_vectors(self._store.history.get_table())
         return (
             snapshot.removal_state == self._get_removal_state()
-            and vector_count <= _MAX_REUSE_GROWTH * count_vectors(snapshot.view.committed)
+            and self._store.history.vector_count <= _MAX_REUSE_GROWTH * snapshot.vector_count
         )
 
     def _sample_station(self, snapshot: _Snapshot, station_id: str) -> Vectors:

@@ -1,0 +1,24 @@
+# A restore or recovery gave lost vector IDs to new rows
+
+**Found by** the developers; an independent tester of upgrades reproduced it.
+
+**How it showed.** An ID from a stored verdict traced to another station's row.
+
+**Cause.** IDs continued from the count in the last surviving version.
+
+**Fix.** The version that skips lost version numbers also skips IDs, to 4,096 times its number's
+milliseconds since November 2023. The manifest records `skipped_vector_id_count`, so `vector_count`
+stays a count. Screening, recomputation, `verify`, the simulator's check and the status page had
+assumed contiguous IDs.
+
+**Rejected.** A fixed gap: two restores of one backup would choose the same IDs. A higher rate:
+IDs above 2^53 are rounded by many JSON parsers.
+
+**Cost.** Such IDs need 64 bits. Ledger chunks after a gap have format 3, which release 0.4.0
+refuses; its stations read no chunks. So no IDs are skipped while a node of the storage group runs
+that release. Like version numbers, the rule needs one right clock; it also needs under 4 million
+vectors a second, averaged between two restores.
+
+**Tests.** `test_restore_gives_no_lost_vector_id_to_another_row` and
+`test_a_bank_with_skipped_vector_ids_is_recomputed_and_verified`. The first replaces the tester's
+script, which expects the lost ID to trace to its lost row; it now raises `NotFoundError`.

@@ -3,7 +3,7 @@
 | Lead | Result |
 | --- | --- |
 | A node that is removed during a compaction logs a `KeyError` | Commit 6341c8c had fixed it before 0.4.0 |
-| `verify` excuses a repeated sequence if a node's clock was behind | Open. Such an entry has the same bytes as a restored orphan, which may repeat one, so only a new ledger field could tell them apart. Raising `acknowledged_at` to the head's time would spread one wrong clock to receipts, on which restores and withdrawals rely. Ingest refuses the repetition without a clock |
+| `verify` excuses a repeated sequence if a node's clock was behind | [Fixed](bug-verify-trusts-clocks.md) |
 | A program that saves its BLAS thread count during an index build restores 1 | Open. OpenBLAS has one count for the process, and a restored 1 looks like a chosen one. Removing the limit was tried on 100,000 rows: the index had other bytes, so a subscriber could not rebuild a base, and the build took 3 to 5 times as long on busy cores. Only training without BLAS, or in another process, would avoid it |
 | Values near 1e-20 slow a merge | Not examined here |
 | A lagging replica might make a fan-out fail | Reproduced with mock nodes, and [fixed](bug-lagging-replica-blocks-fan-out.md) |

@@ -85,13 +85,16 @@ def test_only_a_recovered_entry_may_repeat_a_sequence(
     assert list_failures(publisher) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="only its time shows that a ledger entry was recovered")
-def test_a_clock_that_is_behind_excuses_no_repeated_sequence(publisher, first):
+@pytest.mark.parametrize(("was_orphan", "offset_seconds"), [(False, -0.01), (True, 0.01)])
+def test_clocks_do_not_decide_whether_a_sequence_may_repeat(
+    publisher, first, was_orphan, offset_seconds
+):
     publish_with_sequence(publisher, 77)
     contribution = publisher.create_contribution(5)
-    acknowledged_at = publisher.head.created_at - 0.01
+    acknowledged_at = publisher.head.created_at + offset_seconds
     receipt = msgspec.structs.replace(
         contribution.receipt, sequence=77, acknowledged_at=acknowledged_at
     )
-    publisher.publish_version([msgspec.structs.replace(contribution, receipt=receipt)])
-    assert list_failures(publisher) == ["ledger"]
+    contribution = msgspec.structs.replace(contribution, receipt=receipt, was_orphan=was_orphan)
+    publisher.publish_version([contribution])
+    assert list_failures(publisher) == ([] if was_orphan else ["ledger"])

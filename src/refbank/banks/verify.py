@@ -20,7 +20,7 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore, iterate_chain
 from refbank.banks.vector_reader import VectorReader
 from refbank.errors import InvalidInputError
-from refbank.protocol.ledger import LedgerEntry, Receipt
+from refbank.protocol.ledger import Contribution, LedgerEntry
 from refbank.protocol.manifests import Manifest, encode_manifest
 from refbank.protocol.routing import Router
 from refbank.search import ExactIndex, search_indexes
@@ -49,14 +49,18 @@ def _is_close(first: float, second: float) -> bool:
     return math.isclose(first, second, rel_tol=_TOLERANCE)
 
 
-def _was_recovered(receipt: Receipt, manifest: Manifest, previous: Manifest | None) -> bool:
+def _was_recovered(
+    contribution: Contribution, manifest: Manifest, previous: Manifest | None
+) -> bool:
     """Return whether `manifest` lists a contribution that the ledger had lost for a time.
 
     Its station may meanwhile have used the same sequence for other vectors.
     """
     has_skipped_numbers = manifest.version > (previous.version if previous else 0) + 1
-    has_missed_version = previous is not None and receipt.acknowledged_at < previous.created_at
-    return has_skipped_numbers or has_missed_version
+    was_orphan = contribution.was_orphan
+    if was_orphan is None and previous is not None:  # Only the nodes' clocks can tell.
+        was_orphan = contribution.receipt.acknowledged_at < previous.created_at
+    return has_skipped_numbers or bool(was_orphan)
 
 
 class _Verifier:
@@ -145,7 +149,7 @@ class _Verifier:
                     sequence_key,
                     (receipt.station_id, receipt.digest),
                 }
-                if _was_recovered(receipt, manifest, previous):
+                if _was_recovered(entry.contribution, manifest, previous):
                     keys.remove(sequence_key)
                 expected_id = vector_count + skipped_count
                 error_count += entry.first_vector_id != expected_id or bool(keys & identities)

@@ -6,14 +6,16 @@ conflict. A larger `residual_radius` in the duplicate was ignored.
 
 **Cause.** A duplicate wrote nothing.
 
-**Fix.** It reserves its sequence, as a held upload does. `refbank contribute` fails if it was given a
-larger radius than the recorded one.
+**Fix.** It reserves its sequence, as a held upload does. A larger stated radius goes into a key
+of its own, since ledger entries are immutable, and starts a version whose manifest counts it. A refusal
+would have blocked the outbox of an old station. `refbank contribute` does not send a published file
+again, so it fails if it was given a larger radius than the recorded one.
 
-**Open.** `submit_contribution` and HTTP still ignore that radius. Ledger entries are immutable, so
-recording it needs a new kind of entry, and a refusal would block the outbox of an old station. Neither
-was tried. No score depends on the value.
+A duplicate without a radius states nothing, and changes nothing. A version's list of contributions
+keeps the original's radius. A restore keeps the manifests' radius, but not the key.
 
-**Cost.** One small permanent key for each duplicate under a new sequence.
+**Cost.** One small permanent key for each duplicate under a new sequence, and one key and one version
+for a larger radius.
 
 **Tests.** `tests/server/test_duplicate_uploads.py` and
 `test_a_larger_residual_radius_for_a_known_file_is_refused`.

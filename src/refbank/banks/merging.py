@@ -160,6 +160,7 @@ def build_draft(
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
+    duplicate_radius: float = 0.0,
     min_vector_id: int = 0,
 ) -> Manifest:
     """Write a certified draft of `version` and return its manifest.
@@ -169,6 +170,7 @@ def build_draft(
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
+    `duplicate_radius` is the largest residual radius of the uploads that have no ledger entry.
     The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
     """
     store = _open_store(directory)
@@ -251,8 +253,8 @@ def build_draft(
         retraction_gap += float(np.nanmax(gaps))
     filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0
     residual = compute_residual_bound(
-        ledger.list_residual_radii(),
-        ledger.is_retracted,
+        np.append(ledger.list_residual_radii(), duplicate_radius),
+        np.append(ledger.is_retracted, False),
         nonempty,
         filter_threshold,
         retraction_gap,

@@ -46,7 +46,7 @@ SCREENING_STATES = "reviews/influences/"  # what screening remembers of a statio
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
     named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
-    kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals")
+    kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals", "radii")
     reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
     nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
@@ -117,6 +117,11 @@ def format_reservation_key(part_type: str, station_id: str, sequence: int) -> st
 
 def format_screening_key(part_type: str, station_id: str) -> str:
     return f"{SCREENING_STATES}{part_type}/{station_id}"
+
+
+def format_radius_key(part_type: str, contribution_id: str) -> str:
+    """Its value is the largest `residual_radius` of a duplicate, if that exceeds the original's."""
+    return f"{REVIEWS}radii/{part_type}/{contribution_id}"
 
 
 def format_quota_key(part_type: str, station_id: str) -> str:

@@ -27,6 +27,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.origins import Origins
 from refbank.protocol.part_type_ids import check_not_retired
+from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
@@ -239,6 +240,23 @@ class Ingest:
         )
         return result.succeeded
 
+    async def _record_radius(self, snapshot: TransactionResult, upload: Upload) -> bool:
+        """Make the next version count a duplicate's radius. False if `snapshot` is outdated."""
+        record, radius = (
+            await self.find_record(snapshot, upload.contribution_id),
+            upload.residual_radius,
+        )
+        if (
+            not record
+            or record.retraction
+            or not record.residual_radius < radius < UNKNOWN_RESIDUAL_RADIUS
+        ):
+            return True
+        key = keys.format_radius_key(self._name, upload.contribution_id)
+        return await self.append_to_tail(
+            snapshot, {}, [key], overwrites={key: msgspec.json.encode(radius)}
+        )
+
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, screening = self._archive, None, None
@@ -246,6 +264,7 @@ class Ingest:
             keys.PART_TYPES + self._name,
             *_list_tail_keys(upload),
             *_list_review_keys(upload),
+            keys.format_radius_key(self._name, upload.contribution_id),
         ]
         unmatched_key = keys.format_unmatched_key(self._name, upload.contribution_id)
         retraction_key = keys.format_retraction_key(self._name, upload.contribution_id)
@@ -263,6 +282,8 @@ class Ingest:
             if isinstance(decision, Receipt):
                 is_new_sequence = decision.sequence != upload.sequence and not known.reserving_id
                 if is_new_sequence and not await self._reserve_sequence(snapshot, upload):
+                    continue
+                if not await self._record_radius(snapshot, upload):
                     continue
                 entry_key = keys.format_contribution_key(self._name, decision.contribution_id)
                 await self.replicate_tail_entry(snapshot, retraction_key, entry_key)
@@ -339,6 +360,9 @@ class Ingest:
             record = ContributionRecord(
                 receipt=entry.receipt, residual_radius=entry.residual_radius
             )
+        radius = snapshot.records.get(keys.format_radius_key(self._name, contribution_id))
+        if record is not None and radius is not None:
+            record = msgspec.structs.replace(record, residual_radius=float(radius.value))
         own_records = {k: r for k, r in snapshot.records.items() if f"/{contribution_id}" in k}
         tail = Tail.decode(own_records, self._name)
         retraction = next(
@@ -361,6 +385,7 @@ class Ingest:
             entry_key,
             retraction_key,
             keys.format_withdrawal_prefix(self._name, contribution_id),
+            keys.format_radius_key(self._name, contribution_id),
         ]
         snapshot = await self.read_ledger(
             [*tail_keys, unmatched_key, keys.FIRST_VERSION, *review_keys]

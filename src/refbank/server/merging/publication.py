@@ -88,6 +88,7 @@ class Publication:
         self._next_resize_step: int | None = None
         self._target_capacity = self._part_type.capacity
         self._priorities: dict[str, int] = {}
+        self._duplicate_radius = 0.0  # the largest `residual_radius` of a duplicate upload
         self._unbounded_seconds = 0.0  # If positive, a round first ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
         self._step_started_at = time.monotonic()
@@ -117,6 +118,7 @@ class Publication:
                 keys.DISK_RESETS,
                 keys.format_entry_prefix(self._name),
                 keys.format_priority_key(self._name, ""),
+                keys.format_radius_key(self._name, ""),
             ],
         )
         if not result.succeeded:
@@ -147,6 +149,9 @@ class Publication:
             self._part_type = decode_part_type(snapshot.records, self._name) or self._part_type
             self._is_resize_postponed, self._target_capacity = False, self._part_type.capacity
             self._priorities = decode_priorities(snapshot.records, self._name)
+            prefix = keys.format_radius_key(self._name, "")
+            radii = [float(r.value) for k, r in snapshot.records.items() if k.startswith(prefix)]
+            self._duplicate_radius = max(radii, default=0.0)
             progress, hold = replace(progress, round_started_at=time.monotonic()), False
             draft = await self._run_round(Tail.decode(snapshot.records, self._name), progress)
             if draft is None:
@@ -505,6 +510,7 @@ class Publication:
                 recompute=recompute,
                 compaction=self.compaction,
                 may_compact=may_compact,
+                duplicate_radius=self._duplicate_radius,
                 min_vector_id=min_vector_id,
             )
         )

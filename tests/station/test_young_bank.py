@@ -174,6 +174,18 @@ def test_a_bank_that_lacks_most_patches_of_every_part_is_refused(line, covered_c
         station.calibrate_threshold(parts)
 
 
+@pytest.mark.parametrize(
+    ("part_count", "variant_count", "missing_count"), [(19, 5, 4), (99, 70, 100), (19, 19, 100)]
+)
+def test_a_bank_that_lacks_a_variant_is_refused(line, part_count, variant_count, missing_count):
+    product = Product(line, 30)
+    parts = [product.sample_patches(np.arange(100) % 10) for _ in range(part_count)]
+    for part in parts[:variant_count]:  # Each position has its own kind, as with a fixed camera.
+        part[:missing_count] = -product.sample_patches(np.arange(missing_count))
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts, 0.05)
+
+
 def test_a_bank_that_lacks_most_patches_is_refused_in_two_dimensions(line):
     line.create_part_type(capacity=1000)
     line.publish_vectors(line.sample_patches(500))

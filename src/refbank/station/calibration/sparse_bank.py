@@ -21,6 +21,9 @@ _PROBE_COUNT = 8  # A part contributes this many farthest patches, and this many
 _ZERO_DISTANCE = 1e-6  # in spreads; above the rounding error of a float64 product
 # Another part is an image of the same one if its patches are this near, relative to the part's own.
 _MAX_COPY_RATIO = 0.8
+# Where each position has its own kind of patch, all parts are that near. So if the bank lacks most
+# of a part's patches, and most parts resemble it, a copy must be this near, in bank distances.
+_MAX_DUPLICATE_RATIO = 0.02
 # More parts cover each other better, so two limits grow with the logarithm of their count.
 _MIN_SCALED_PART_COUNT = 19
 _MIN_EXCESS_PER_LOG = 0.05  # in spreads
@@ -73,6 +76,10 @@ def measure_probes(
     for position, matrix in enumerate(np.sqrt(squares).reshape(*indices.shape, -1)):
         own_distances = matrix[0, :, position * stride, None]
         is_copy = np.mean(matrix[0] <= _MAX_COPY_RATIO * own_distances, axis=0) > 0.5
+        farthest_distances, random_distances = distances[indices[position]]
+        if is_copy.mean() > 0.5 and np.median(random_distances) > _MIN_UNCOVERED_DISTANCE * spread:
+            max_distances = _MAX_DUPLICATE_RATIO * farthest_distances[:, None]
+            is_copy = np.mean(matrix[0] <= max_distances, axis=0) > 0.5
         is_copy[position * stride] = True
         ordered = np.sort(np.where(is_copy, np.inf, matrix))
         nearest.append(ordered.take([0, 2], axis=-1, mode="clip"))

@@ -38,6 +38,7 @@ _UNCOVERED_COUNT_NOISE = 3  # The calibration parts may lack so many uncovered o
 _MAX_USUAL_RATIO = 1.2
 _ASSUMED_GAP_END = 2.0  # in lower quartiles of the parts' scores
 _COUNT_TOLERANCE, _MIN_ISOLATED_COUNT = 0.8, 1.4
+_MIN_RAISING_COUNT = 5  # of parts beyond a gap below the threshold; 5 of 19 are not set aside
 _RAISED_THRESHOLD_SHARE = 0.5  # of the minimum, if an uncovered part has set the threshold
 
 
@@ -143,11 +144,16 @@ def is_bank_young(
     scores = [first[part_indices == index].max() for index in np.unique(part_indices)]
     affected_count = _MIN_AFFECTED_SHARE * len(scores)
 
-    def has_gap(candidate: FarthestPatches) -> bool:
-        if len(ends := _find_gap_ends(candidate, other_distances)) == 0:
+    def has_gap(
+        candidate: FarthestPatches,
+        min_count: float = _MIN_AFFECTED_COUNT,
+        max_end: float = math.inf,
+    ) -> bool:
+        ends = _find_gap_ends(candidate, other_distances)
+        if len(ends := ends[ends <= max_end]) == 0:
             return False
         nearest = np.minimum(first, _compute_peer_distances(patches))
-        min_count = max(affected_count, _MIN_AFFECTED_COUNT)
+        min_count = max(affected_count, min_count)
         return _has_rare_kinds(candidate, nearest, ends, min_count, is_bank_full)
 
     # A full bank may have two rows of each kind, so that only its first distances have a gap.
@@ -155,6 +161,8 @@ def is_bank_young(
         return True
     if _compute_usual_ratio(patches) > _MAX_USUAL_RATIO:
         return False
+    if has_gap(patches, _MIN_RAISING_COUNT, threshold):
+        return True
     end = _ASSUMED_GAP_END * float(np.quantile(scores, 0.25))
     share = _RAISED_THRESHOLD_SHARE if threshold >= end else 1
     min_count = max(share * affected_count - _COUNT_TOLERANCE, _MIN_ISOLATED_COUNT)

@@ -5,7 +5,11 @@ import pytest
 
 from refbank import errors
 from refbank.station.calibration.calibrator import Calibrator
-from refbank.station.calibration.part_model import fit_part_model, summarize_part
+from refbank.station.calibration.part_model import (
+    find_unlike_minority,
+    fit_part_model,
+    summarize_part,
+)
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -82,29 +86,70 @@ def test_varying_patch_counts_are_no_outliers(patch_counts):
     assert (model.min_patch_count, model.max_patch_count) == (min(patch_counts), max(patch_counts))
 
 
-@pytest.mark.xfail(strict=True, reason="over a tenth of the parts count as a good variant")
-def test_obstructed_frames_of_over_a_tenth_set_no_limit():
-    parts = np.random.default_rng(0).normal(size=(99, PATCH_COUNT, 16))
-    parts[:12, : PATCH_COUNT // 2] = 1
-    model = fit_part_model([summarize_part(part) for part in parts], exclude_outliers=True)
-    assert model.is_outlier(summarize_part(parts[0]))
+FRAME_FAULTS = {
+    "obstructed": lambda part: np.resize(part[part[:, 0] > 0.4], part.shape),
+    "low_contrast": lambda part: part.mean(axis=0) + 0.6 * (part - part.mean(axis=0)),
+    "truncated": lambda part: part[: PATCH_COUNT // 2],
+}
 
 
-def test_rare_variants_with_other_patch_counts_pass(line, station):
-    parts = [line.sample_patches(count) for count in [200] * 8 + [800] * 8 + [400] * 100]
-    station.calibrate_threshold(parts)
+@pytest.mark.parametrize(
+    ("fault", "faulty_count"),
+    [
+        ("obstructed", 12),
+        ("obstructed", 20),
+        ("low_contrast", 1),
+        ("low_contrast", 20),
+        ("truncated", 3),
+        ("truncated", 20),
+    ],
+)
+def test_faulty_frames_of_up_to_a_fifth_set_no_limit(line, station, fault, faulty_count):
+    parts, add_fault = sample_parts(line, 99), FRAME_FAULTS[fault]
+    parts[:faulty_count] = map(add_fault, parts[:faulty_count])
+    calibration = station.calibrate_threshold(parts)
     for current in iterate_lifecycle(line, station):
-        for count, expected in [(150, "not_inspected"), (200, "pass"), (800, "pass")]:
-            assert current.inspect_part(sample_bank_rows(line, count)).outcome == expected
+        assert current.inspect_part(add_fault(line.export_bank())).outcome == "not_inspected"
+        assert current.inspect_part(line.export_bank()).outcome == "pass"
+    assert calibration.outlier_indices == list(range(faulty_count))
+
+
+@pytest.mark.parametrize("variant_counts", [[99], [75, 24], [50, 49], [33] * 3, [15, 4]])
+def test_variants_of_over_a_fifth_are_no_minority(variant_counts):
+    rng = np.random.default_rng(0)
+    summaries = [
+        summarize_part(rng.normal(index, 0.7**index, (PATCH_COUNT >> index, 16)))
+        for index in np.repeat(range(len(variant_counts)), variant_counts)
+    ]
+    assert not find_unlike_minority(summaries).any()
+
+
+def store_calibration_of_release_0_4(line, station, parts):
+    station.calibrate_threshold(parts, exclude_outliers=False)
+    station.close()
+    stored = read_state_file(path := line.directory / "s1" / "calibration", list)
+    del stored[0]["has_young_bank"]
+    write_state_file(path, [stored[0] | {"exclude_outliers": True}, *stored[1:]])
+
+
+@pytest.mark.parametrize("is_upgrade", [True, False])
+def test_rare_variants_with_other_patch_counts_pass(line, station, is_upgrade):
+    parts = [line.sample_patches(count) for count in [200] * 8 + [800] * 8 + [400] * 100]
+    if is_upgrade:
+        store_calibration_of_release_0_4(line, station, parts)
+    else:
+        assert station.calibrate_threshold(parts).outlier_indices == list(range(8))
+        station.calibrate_threshold(parts, exclude_outliers=False)
+        station.close()
+    with line.open_station() as reopened:
+        for current in iterate_lifecycle(line, reopened):
+            for count, expected in [(150, "not_inspected"), (200, "pass"), (800, "pass")]:
+                assert current.inspect_part(sample_bank_rows(line, count)).outcome == expected
 
 
 def test_an_upgrade_lists_the_truncated_part_that_sets_no_limit(line, station):
     parts = [line.sample_patches(200), *sample_parts(line, 99)]
-    station.calibrate_threshold(parts, exclude_outliers=False)
-    station.close()
-    stored = read_state_file(path := line.directory / "s1" / "calibration", list)
-    del stored[0]["has_young_bank"]  # as release 0.4.0 stores it
-    write_state_file(path, [stored[0] | {"exclude_outliers": True}, *stored[1:]])
+    store_calibration_of_release_0_4(line, station, parts)
     with line.open_station() as reopened:
         assert reopened.inspect_part(sample_bank_rows(line, 200)).outcome == "not_inspected"
         line.wait_until(lambda: reopened.get_state().calibration.has_young_bank is False)
@@ -133,6 +178,28 @@ def test_a_variant_that_a_recalibration_set_aside_returns_with_its_rows(line, st
         calibration = reopened.get_state().calibration
     assert calibration.outlier_indices == expected.outlier_indices
     assert calibration.threshold == expected.threshold and not calibration.needs_recalibration
+
+
+def test_a_late_outlier_stays_aside_while_the_threshold_is_capped(line):
+    def wait_for_calibration(version):
+        line.wait_until(lambda: station.inspect_part(parts[1]).calibration_version == version)
+        return station.get_state().calibration
+
+    line.create_part_type(capacity=5000)
+    offset = np.float32([0, 0, 0.3, 0, 0, 0, 0, 0])
+    line.publish_vectors(line.sample_patches(PATCH_COUNT) + offset)  # from another camera
+    parts, rows = sample_parts(line, 99), line.sample_patches(1000)
+    parts[0][0] = line.export_bank()[0] + offset
+    with line.open_station() as station:
+        assert 0 not in station.calibrate_threshold(parts, allow_young_bank=True).outlier_indices
+        receipt = line.client.submit_contribution(
+            line.part_type, rows, station_id="x", sequence=1, skip_review=True
+        )
+        expected = wait_for_calibration(line.client.wait_until_published(receipt))
+        assert expected.late_outlier_indices == [0]
+        assert wait_for_calibration(line.retract_contribution(receipt)).needs_recalibration
+        recovered = wait_for_calibration(line.publish_vectors(rows))
+    assert recovered.threshold == expected.threshold and not recovered.needs_recalibration
 
 
 @pytest.mark.parametrize("min_patch_count", [None, 20, 380])

@@ -12,7 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import UnavailableError
-from refbank.station.calibration.part_model import PartModel, fit_part_model, summarize_part
+from refbank.station.calibration.part_model import (
+    PartModel,
+    find_unlike_minority,
+    fit_part_model,
+    summarize_part,
+)
 from refbank.station.calibration.parts_file import PartsFile, PartsReader
 from refbank.station.calibration.sparse_bank import is_bank_sparse, measure_probes
 from refbank.station.calibration.threshold_rule import (
@@ -164,6 +169,9 @@ class HeldOutParts:
 
     def _find_outliers(self) -> list[int]:
         """All bounds must be exact. A blank frame scores low, and would distort the quantiles."""
+        # A stored calibration keeps its variants, since nobody would see that they were set aside.
+        if self._exclude_outliers and not self._is_stored:
+            self._set_outliers(np.flatnonzero(find_unlike_minority(self._summaries)).tolist())
         is_outlier, scores = (
             self._find_unlike_parts(),
             np.maximum.reduceat(self._bounds, self._starts),
@@ -188,7 +196,7 @@ class HeldOutParts:
         included, rank = self._list_included_indices(), self._compute_rank()
         order = included[np.argsort(-scores[included])]
         count = count_late_outliers(scores[order], len(order), rank, max_threshold)
-        is_failing = scores > scores[order[count + rank - 1]]
+        is_failing = scores > min(scores[order[count + rank - 1]], max_threshold)
         indices = set(self._outlier_indices or ()) - set(self._late_indices)
         if self._has_young_bank is not False:  # Then the scores of all outliers are exact.
             is_unlike = self._find_unlike_parts()

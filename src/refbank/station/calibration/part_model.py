@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from refbank.station.calibration.threshold_rule import compute_limit_factor
 from refbank.vectors import Vectors
@@ -30,6 +30,8 @@ _MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in on
 # ratio at _QUANTILE.
 _COUNT_RATIO, _COUNT_RATIO_EXPONENT = 1.3, 3
 _MIN_VARIANT_SHARE = 0.015  # An unusual patch count is a variant's if this share repeats it.
+_MAX_MINORITY_SHARE = 0.21  # 20 of 99 parts, or 3 of 19; more unlike parts are a variant
+_MINORITY_COUNT_EXPONENT = 5  # equivalent to _COUNT_RATIO_EXPONENT, at that share's quantile
 
 
 @dataclass(frozen=True)
@@ -159,3 +161,55 @@ def _fit_limits(summaries: Sequence[PartSummary], exclude_outliers: bool) -> Par
         max_patch_count=max(accepted_counts),
         scaled_patch_count=min(usual_counts),
     )
+
+
+def _compute_mean_distances(summaries: Sequence[PartSummary]) -> NDArray[np.float64]:
+    """Unlike a model's scale, the median deviation is not widened by a minority."""
+    means = np.array([summary.mean for summary in summaries])
+    deviations = np.abs(means - np.median(means, axis=0))
+    scale = np.median(deviations, axis=0)
+    scale = np.maximum(scale, np.median(scale[scale > 0]) if scale.any() else 1.0)
+    return np.asarray(np.linalg.norm(deviations / scale, axis=1))
+
+
+def _search_forward(summaries: Sequence[PartSummary], keys: ArrayLike) -> NDArray[np.bool_]:
+    """Return a mask of the parts that no model accepts unless it is fitted on them.
+
+    The first model omits the parts with the largest `keys`, and each next one adds accepted parts.
+    """
+    majority_count = len(summaries) - int(_MAX_MINORITY_SHARE * len(summaries))
+    is_omitted = np.zeros(len(summaries), np.bool_)
+    is_omitted[np.argsort(keys, kind="stable")[majority_count:]] = True
+    while True:
+        model = _fit_limits([summaries[i] for i in np.flatnonzero(~is_omitted)], True)
+        added = [i for i in np.flatnonzero(is_omitted) if not model.find_difference(summaries[i])]
+        if not added:
+            break
+        is_omitted[added] = False
+    # The model also rejects the rest of a variant that is slightly larger than the omitted share.
+    is_like = np.array([model.find_difference(summary) is None for summary in summaries])
+    return is_omitted & bool(is_like.sum() >= majority_count)
+
+
+def _find_unlike_means(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
+    return _search_forward(summaries, _compute_mean_distances(summaries))
+
+
+def _find_low_spreads(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
+    return _search_forward(summaries, [-summary.spread for summary in summaries])
+
+
+def _find_low_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
+    counts = np.array([summary.patch_count for summary in summaries])
+    low, median = np.sort(counts)[int(_MAX_MINORITY_SHARE * len(counts))], np.median(counts)
+    max_ratio = max(_COUNT_RATIO, (median / low) ** _MINORITY_COUNT_EXPONENT)
+    return np.asarray(counts < median / max_ratio)
+
+
+def find_unlike_minority(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
+    """Return a mask of the unlike parts that may be numerous enough to widen a model's limits."""
+    is_minority = np.zeros(len(summaries), np.bool_)
+    for find_parts in (_find_low_counts, _find_unlike_means, _find_low_spreads):
+        indices = np.flatnonzero(~is_minority)
+        is_minority[indices] = find_parts([summaries[index] for index in indices])
+    return is_minority

@@ -28,3 +28,7 @@ score. The fault `fill_line_disk` then lost 3 parts. The rule now needs a missin
 score on the cluster above the replica's threshold. That still contradicts the checker's rule that a
 usable replica judges every part, since the only judgment would be a known wrong pass. The checker
 now accepts this one refusal, if its own scan of the newer version confirms the score.
+
+**An empty bank.** An independent tester of the calibration retracted every contribution. A `"local"` station
+took the cluster's answer that the bank is empty for an outage, and passed the defect again. Only
+`UnavailableError` now counts as one (`test_a_stuck_local_replica_passes_nothing_once_every_row_is_retracted`).

@@ -103,6 +103,16 @@ def test_retracted_defect_stops_passing_after_15_minutes(
         assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
 
 
+def test_a_stuck_local_replica_passes_nothing_once_every_row_is_retracted(line, downloads):
+    station, part, _ = open_with_approved_defect(line, scoring="local")
+    with station:
+        downloads.fault = "full"
+        for contribution in line.client.list_contributions(line.part_type):
+            wait_for_notice(line, station, line.retract_contribution(contribution.receipt))
+        verdict = station.inspect_part(part)
+        assert verdict.outcome == "not_inspected" and "empty" in verdict.reason
+
+
 def test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk(
     line, downloads, monkeypatch
 ):

@@ -139,7 +139,7 @@ class Inspector:
         version = max(status.head_version or 0, status.retracted_version)
         try:
             result = bank.score_patches(part, version=version, top_count=1)
-        except RefbankError:  # A replica bridges an outage.
+        except UnavailableError:  # A replica bridges an outage.
             return verdict
         return check_newer_failure(verdict, result, status)
 

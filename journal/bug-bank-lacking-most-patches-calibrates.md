@@ -46,6 +46,15 @@ Refusals of small synthetic programs, before and after, with 50 to 1,000 rows in
 9 and 11 of 768; with a uniform background, 25 and 26 of 512. Nearly all are in one dimension, or
 heavy-tailed in two. With repeated parts, 33 and 5 of 512.
 
+**Two more cases,** from another independent tester, gave thresholds of 18 to 27 instead of 2.3.
+
+- Where each position has its own kind of patch, all parts of a missing product counted as copies of each
+  other. If most parts resemble a part and the bank lacks most of its patches, only near duplicates now do.
+- 5 to 7 uncovered parts of 19 are too many to be set aside, and were too few for a refusal. Five now suffice
+  if they set the threshold. In one or two dimensions that refused healthy programs, so it applies only in many.
+
+The refusals of the small synthetic programs did not change.
+
 **Failed attempts.**
 
 - The fall of the threshold alone is up to 15 times in two dimensions, on banks that detect defects.

@@ -11,6 +11,10 @@ narrows the limits. Only a young bank readmitted outliers, and only those within
 **Fix.** The calibration stores them as `late_outlier_indices`. Each recalibration rescores them, and
 readmits those within the threshold.
 
+The first version compared them with the uncapped threshold. An independent tester of the calibration
+showed that a retraction then readmits a stained part, which keeps the threshold capped for good. They
+must now be within the cap too (`test_a_late_outlier_stays_aside_while_the_threshold_is_capped`).
+
 **Cost.** One more field, and up to a tenth of the parts are rescored on each version.
 
 **Test.** `test_a_variant_that_a_recalibration_set_aside_returns_with_its_rows` in

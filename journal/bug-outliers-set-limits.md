@@ -14,10 +14,7 @@ not stored, so a restart, an import and an upgrade get the same one. A part whos
 from the median by over 1.3 times, and by over the cube of the ratio at the 10% or 90% quantile, is an
 outlier too, unless [other parts repeat it](bug-upgrade-refuses-rare-patch-count.md): half of a part with typical patches is not unlike the others in any other way.
 
-**Rejected.** Starting from the central three quarters would also find 15% of a wrong product. But
-the manual accepts a variant of over a tenth of the parts, and the two cannot be told apart.
-So that case is open: an independent tester of the clients saw 12 half-obstructed frames of 99 stay in,
-and such frames then pass (expected failure `test_obstructed_frames_of_over_a_tenth_set_no_limit`).
+That left [larger groups of unlike parts](bug-unlike-minority-sets-limits.md) in.
 
 **Cost.** A good part that is alone with a much smaller mask now needs
 `min_patch_count` or `exclude_outliers=False`. [False refusals](bug-young-bank-calibration.md) on the

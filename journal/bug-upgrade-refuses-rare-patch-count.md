@@ -13,7 +13,8 @@ unusual patch count of under a tenth of the parts.
 3 of 99. Their smaller count does not widen the other limits. An upgrade lists the parts that set no limit.
 
 **Cost.** One or two such parts of 99 are still set aside, and need `exclude_outliers=False`. Three
-equally truncated frames with typical patches count as a variant. The two cases are the same arrays.
+equally truncated frames with typical patches count as a variant. The two cases are the same arrays, so a
+new calibration [sets the smaller parts aside](bug-unlike-minority-sets-limits.md) and lists them.
 
 **Tests.** In `tests/station/test_accepted_parts.py`, `test_rare_variants_with_other_patch_counts_pass`
 and `test_an_upgrade_lists_the_truncated_part_that_sets_no_limit`.

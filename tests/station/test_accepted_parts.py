@@ -114,6 +114,12 @@ def test_faulty_frames_of_up_to_a_fifth_set_no_limit(line, station, fault, fault
     assert calibration.outlier_indices == list(range(faulty_count))
 
 
+@pytest.mark.xfail(strict=True, reason="it looks like a good part with a slightly smaller mask")
+def test_a_slightly_truncated_frame_sets_no_limit(line, station):
+    station.calibrate_threshold([line.sample_patches(330), *sample_parts(line, 98)])
+    assert station.inspect_part(sample_bank_rows(line, 330)).outcome == "not_inspected"
+
+
 @pytest.mark.parametrize("variant_counts", [[99], [75, 24], [50, 49], [33] * 3, [15, 4]])
 def test_variants_of_over_a_fifth_are_no_minority(variant_counts):
     rng = np.random.default_rng(0)

@@ -7,6 +7,7 @@ depend on the bank. journal/station-whole-parts.md has the measurements behind t
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -181,13 +182,12 @@ def _search_forward(summaries: Sequence[PartSummary], keys: ArrayLike) -> NDArra
     is_omitted = np.zeros(len(summaries), np.bool_)
     is_omitted[np.argsort(keys, kind="stable")[majority_count:]] = True
     while True:
-        model = _fit_limits([summaries[i] for i in np.flatnonzero(~is_omitted)], True)
-        added = [i for i in np.flatnonzero(is_omitted) if not model.find_difference(summaries[i])]
-        if not added:
+        model = _fit_limits(list(itertools.compress(summaries, ~is_omitted)), exclude_outliers=True)
+        is_like = np.array([model.find_difference(summary) is None for summary in summaries])
+        if not (is_like & is_omitted).any():
             break
-        is_omitted[added] = False
+        is_omitted &= ~is_like
     # The model also rejects the rest of a variant that is slightly larger than the omitted share.
-    is_like = np.array([model.find_difference(summary) is None for summary in summaries])
     return is_omitted & bool(is_like.sum() >= majority_count)
 
 
@@ -210,6 +210,5 @@ def find_unlike_minority(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     """Return a mask of the unlike parts that may be numerous enough to widen a model's limits."""
     is_minority = np.zeros(len(summaries), np.bool_)
     for find_parts in (_find_low_counts, _find_unlike_means, _find_low_spreads):
-        indices = np.flatnonzero(~is_minority)
-        is_minority[indices] = find_parts([summaries[index] for index in indices])
+        is_minority[~is_minority] = find_parts(list(itertools.compress(summaries, ~is_minority)))
     return is_minority

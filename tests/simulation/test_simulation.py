@@ -6,6 +6,8 @@ import sys
 import numpy as np
 import pytest
 
+from refbank.client.restore import open_restore_client
+from refbank.concurrency import run_coroutine
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.simulation.exactness import Answer, check_answers
 from refbank.simulation.recordings import Outcome
@@ -110,3 +112,19 @@ def test_parts_keep_arriving_while_no_node_answers(tmp_path):
         cluster.pause_node(0)
         parts = simulate_fleet(scenario, config, process_count=1).parts
     assert len(parts) >= 18 and (parts["outcome"] == Outcome.REFUSED).all()
+
+
+def test_the_command_runs_on_the_version_numbers_of_a_restored_cluster(tmp_path):
+    async def begin_restore(config):
+        async with open_restore_client(config) as restore:
+            await restore.begin_restore()
+
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        run_coroutine(begin_restore(read_config_file(cluster.client_config_path, ClientConfig)))
+        report = run_simulate(
+            *("--config", cluster.client_config_path, "--scenario", tmp_path / "scenario.toml"),
+            *("--output-directory", tmp_path / "run", "--process-count", 1),
+        )
+        assert cluster.create_client().get_manifest("simulated-00").version > 2**32
+    assert report["checked_patch_count"] > 0 and report["violation_count"] == 0

@@ -21,6 +21,7 @@ from refbank.banks.contributions import read_contribution
 from refbank.client.sync_client import Client
 from refbank.errors import UnavailableError
 from refbank.protocol.ledger import LedgerChunk, LedgerEntry
+from refbank.protocol.manifests import decode_manifest
 from refbank.simulation.brute_force import compute_nearest_distances
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import Distances, VectorIds, Vectors, compute_vectors_digest
@@ -48,10 +49,13 @@ def _download_blob(client: Client, part_type: str, digest: str) -> bytes:
 
 def _list_ledger_entries(client: Client, part_type: str, last_version: int) -> list[LedgerEntry]:
     entries: list[LedgerEntry] = []
-    for version in range(1, last_version + 1):
-        encoded = _download_blob(client, part_type, client.get_manifest(part_type, version).ledger)
-        entries += msgspec.json.decode(encoded, type=LedgerChunk).entries
-    return entries
+    digest: str | None = client.get_manifest(part_type, last_version).digest
+    while digest is not None:  # Version numbers have gaps after a restore or a deletion.
+        manifest = decode_manifest(_download_blob(client, part_type, digest))
+        encoded = _download_blob(client, part_type, manifest.ledger)
+        entries += reversed(msgspec.json.decode(encoded, type=LedgerChunk).entries)
+        digest = manifest.previous_digest
+    return entries[::-1]
 
 
 def _download_vectors(client: Client, entry: LedgerEntry) -> Vectors:

@@ -28,7 +28,7 @@ PART_DTYPE = np.dtype(
         ("scheduled_seconds", "<f4"),
         ("latency_seconds", "<f4"),  # from the scheduled arrival to the answer or the refusal
         ("send_delay_seconds", "<f4"),  # the load process's own share of that latency
-        ("version", "<u4"),
+        ("version", "<u4"),  # modulo 2**32; the report only counts the distinct values
         ("part_type_index", "<u2"),
         ("outcome", "u1"),
     ]

@@ -124,7 +124,7 @@ class _ScoringLoad:
         if result is not None:
             self._check_result(station, pool_index, previous, result)
         if seconds >= 0:
-            version = result.version if result else 0
+            version = result.version % 2**32 if result else 0
             self._parts.append(
                 (seconds, latency, send_delay, version, station.part_type_index, outcome)
             )

@@ -84,6 +84,7 @@ class Publication:
         self._budget = RetractionBudget(INITIAL_BUDGET)
         self._is_resize_postponed = self._is_held = False
         self._release_count = 0  # of holds, by slow merges of removals
+        self._min_vector_id = 0  # equal in all rounds, since one version's new IDs have no gap
         self._resize_step: int | None = None  # rows that this version may still add or evict
         self._next_resize_step: int | None = None
         self._target_capacity = self._part_type.capacity
@@ -135,6 +136,7 @@ class Publication:
         self._head = decode_head(snapshot.records, self._name)
         first_version = max(decode_first_version(snapshot.records), self._part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
+        self._min_vector_id = self._select_min_vector_id()
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
         self._resize_step = self._next_resize_step = self._head.resize_step if self._head else None
         if not (self._head and self._head.deferred_retraction_count):
@@ -472,7 +474,7 @@ class Publication:
         self, new: Tail, *, base: Manifest | None, recompute: bool = False
     ) -> Manifest:
         archive, services = self._archive, self._services
-        task_outputs, min_vector_id = [], self._select_min_vector_id()
+        task_outputs, min_vector_id = [], self._min_vector_id
         if not recompute:
             await archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
             if tree := plan_merge_tasks(

@@ -11,6 +11,7 @@ import pytest
 
 from refbank import Client, Station
 from refbank.client.heat_maps import write_heat_map
+from refbank.concurrency import run_coroutine
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.credentials import (
     create_credential,
@@ -20,6 +21,9 @@ from refbank.protocol.credentials import (
 )
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
 from refbank.protocol.part_type_ids import create_part_type_id, ends_access
+from refbank.protocol.scores import ScoreQuery, ShardRequest
+from refbank.protocol.transport import Transport
+from refbank.scoring.remote.fan_out import request_shard_scores
 from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -53,11 +57,9 @@ def test_an_administrators_scoring_token_sends_no_report(shared_cluster, publish
 def test_a_credential_ends_with_its_deleted_part_type(
     shared_cluster, admin_client, published_bank, empty_part_type, create_rows, is_listed
 ):
-    def create_client():
+    def issue_token():
         names = [name, published_bank.name]
-        return shared_cluster.create_client(
-            admin_client.create_credential("station", "s1", part_types=names).token
-        )
+        return admin_client.create_credential("station", "s1", part_types=names).token
 
     def publish_rows(client):
         client.wait_until_published(
@@ -65,11 +67,19 @@ def test_a_credential_ends_with_its_deleted_part_type(
         )
         client.score_patches(name, rows)
 
+    async def score_on_new_connection(token):
+        request = ShardRequest(part_type=name, shards=(0,), query=ScoreQuery(), patch_count=10)
+        transport = Transport(token)
+        try:
+            await request_shard_scores(transport, shared_cluster.endpoints[0], request, rows)
+        finally:
+            await transport.close()
+
     name, rows = empty_part_type, create_rows(10, 0)
     unlisted = create_credential("station", "s1", [name, published_bank.name])
     token = sign_token(shared_cluster.directory.keys.read_signing_key(), unlisted)
-    old_client = create_client() if is_listed else shared_cluster.create_client(token)
-    publish_rows(old_client)
+    old_token = issue_token() if is_listed else token
+    publish_rows(old_client := shared_cluster.create_client(old_token))
     admin_client.delete_part_type(name)
     with pytest.raises(NotFoundError, match="deleted"):
         old_client.get_part_type(name, from_quorum=True)
@@ -77,9 +87,11 @@ def test_a_credential_ends_with_its_deleted_part_type(
     for url in shared_cluster.endpoints:
         with Client([url], shared_cluster.admin_token) as client:
             client.list_part_types(from_quorum=True)
-    publish_rows(create_client())
+    publish_rows(shared_cluster.create_client(issue_token()))
     with pytest.raises(AuthenticationError, match="issued for the deleted"):
         old_client.score_patches(name, rows)
+    with pytest.raises(AuthenticationError, match="issued for the deleted"):
+        run_coroutine(score_on_new_connection(old_token))
     with pytest.raises(AuthenticationError, match="issued for the deleted"):
         publish_rows(old_client)
     assert [part_type.name for part_type in old_client.list_part_types()] == [published_bank.name]

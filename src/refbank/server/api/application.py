@@ -114,7 +114,10 @@ async def _list_members_in_scope(
 def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         caller = _authenticate_request(node, request)
-        credential = request[CREDENTIAL_KEY] = node.catalog.limit_credential(caller.credential)
+        credential = caller.credential
+        if endpoint.path != SHARD_SCORES_PATH:  # Its session checks each frame for deletions.
+            credential = node.catalog.limit_credential(credential)
+        request[CREDENTIAL_KEY] = credential
         authorize_call(caller, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
         if "part_type" in request.match_info:

@@ -20,7 +20,6 @@ from aiohttp import web
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, CallOptions, Extension
-from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.frames import (
     EXTENSION_SEPARATOR,
     FRAME_VERSION,
@@ -139,7 +138,7 @@ class _Session(FrameConnection):
         self._node.scoring.record_inflow()
         if request is None:
             if extension.part_type:
-                check_part_type_access(self._credential, extension.part_type)
+                self._node.coordinator.check_part_type_access(self._credential, extension.part_type)
             key = (options.caller.credential_id, options.priority)
             self.send_frame(msgspec.json.encode(self.workers.answer_probe(key)))
             return

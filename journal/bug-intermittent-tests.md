@@ -5,3 +5,12 @@ CI and repeated runs of the suite on overloaded cores found these.
 | Test | Cause | Change |
 | --- | --- | --- |
 | `test_client_without_reviews_waits_instead_of_resending` saw 10 uploads, and allowed 6 | A client draws nodes at random for the admission and again for the upload, so the one node that does not know an upload can admit it any number of times | It checks the rule itself: each resend follows an admission by a node that has not seen the upload. It fails if nodes forget their refusals |
+| `test_spread_shards_give_the_newest_version_after_a_pause` failed in 3 of 20 runs with catalog announcements delayed by 0.4 s | Its new client has no floor, and took its first route from a node that did not yet know version 2 | It waits until every node's route has each version, and asserts the numbers 2 and 3. It then passed 24 of 24 such runs |
+| `test_a_credential_ends_with_its_deleted_part_type` got "is limited to part_types" instead of "issued for the deleted" when nodes were drawn uniformly | A fault of the product: a scoring connection that opened after the deletion got a credential from which the name was already removed. It refused, but named the wrong cause | The session keeps the whole credential, and checks each frame and probe against the deletions. The test now always opens such a connection, and fails without the change |
+| `test_scrubbing_reports_a_corrupt_blob_but_no_collected_one` and `test_a_calibration_on_approved_parts_logs_a_warning`, found by reading | They asserted on the log records of the whole process, which include those of other tests' threads and finalizers. An injected record failed the first | They read only the loggers of the code under test |
+| `tests/station/test_service.py`, found by reading and never seen to fail | It released an ephemeral port seconds before the service bound it | It reserves the port, as local nodes do |
+
+**Second reading,** by a reviewer who wrote neither change. The OpenAPI test retries 429 and 503, as the
+API tells callers to. An operation that always answers so still fails it, and every check of the final
+answer is unchanged; it now also validates each refusal against the document. The test of a paused SQLite
+writer only gained an assertion.

@@ -53,6 +53,8 @@ class ApiCaller:
             if response.status not in (429, 503):
                 return response
             print(operation_id, response.body)
+            content = self._components["responses"]["Error"]["content"]
+            self._validate(response.decode_json(), content["application/json"]["schema"])
             return None
 
         response = wait_until(find_final_response)

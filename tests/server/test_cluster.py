@@ -125,27 +125,25 @@ class TestSharedCluster:
         self, cluster, client, name, monkeypatch, wait_seconds
     ):
         """The pause is a suspend. With (0, 60), silent endpoints have used up the first wait."""
+
+        def get_route_version(url):
+            with Client([url], cluster.admin_token, ca_certificate=cluster.ca_certificate) as other:
+                return other.score_patches(name, create_vectors(0)).version
+
+        def publish_to_all_routes(seed):
+            version = publish_vectors(client, name, seed)
+            wait_until(lambda: set(map(get_route_version, cluster.endpoints)) == {version})
+
         client.configure_part_type(name, PartTypeSettings(max_shards_per_node=1))
         publish_vectors(client, name, 1)
-        publish_vectors(client, name, 2)
+        publish_to_all_routes(2)
         with cluster.create_client() as idle_client:
-            version = idle_client.score_patches(name, create_vectors(0)).version
-            publish_vectors(client, name, 3)
-
-            def has_current_routes():
-                for url in cluster.endpoints:
-                    with Client(
-                        [url], cluster.admin_token, ca_certificate=cluster.ca_certificate
-                    ) as other:
-                        if other.score_patches(name, create_vectors(0)).version == version:
-                            return False
-                return True
-
-            wait_until(has_current_routes)
+            assert idle_client.score_patches(name, create_vectors(0)).version == 2
+            publish_to_all_routes(3)
             monkeypatch.setattr(scorer, "read_uptime_seconds", lambda: read_uptime_seconds() + 20)
             monkeypatch.setattr(scorer, "_REFRESH_WAIT_SECONDS", wait_seconds[0])
             monkeypatch.setattr(scorer, "_MAX_REFRESH_WAIT_SECONDS", wait_seconds[1], raising=False)
-            assert idle_client.score_patches(name, create_vectors(0)).version == version + 1
+            assert idle_client.score_patches(name, create_vectors(0)).version == 3
 
     def test_nearest_row_traces_to_its_contribution(self, client, name):
         publish_vectors(client, name, 1)

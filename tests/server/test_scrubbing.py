@@ -27,5 +27,6 @@ def test_scrubbing_reports_a_corrupt_blob_but_no_collected_one(
     scrubber.list_opened = lambda: [SimpleNamespace(name="a", store=SimpleNamespace(blobs=blobs))]
     asyncio.run(scrubber.scrub_blobs())
     expected = [] if is_collected else [f"blob {digest} of part_type=a was corrupt"]
-    assert caplog.messages == expected
+    records = [r for r in caplog.records if r.name.startswith("refbank.server")]
+    assert [record.getMessage() for record in records] == expected
     assert blobs.corrupt_count == len(expected)

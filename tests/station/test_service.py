@@ -19,6 +19,7 @@ import openapi_spec_validator
 import pytest
 
 from refbank import Station, errors
+from refbank.deployment.ports import PortReservations
 from refbank.station.service.api import OPERATIONS
 from refbank.station.service.config import provide_api_token, read_service_config
 from refbank.station.service.sync_schedule import select_sync_delay
@@ -32,10 +33,8 @@ EXAMPLE_CONFIG = (ROOT_DIRECTORY / "deploy" / "station.toml").read_text()
 class Service:
     """Checks each JSON response against the OpenAPI file."""
 
-    def __init__(self, line, cluster):
-        self.line, self.config_path = line, line.directory / "station.toml"
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+    def __init__(self, line, cluster, port):
+        self.line, self.config_path, self.port = line, line.directory / "station.toml", port
         self.token_path = line.directory / "state" / "api-token"
         token = line.client.create_credential("station", "p01-s08").token
         client_config = f"endpoints = {json.dumps(cluster.endpoints)}\ntoken = '{token}'\n"
@@ -86,7 +85,8 @@ class Service:
 @pytest.fixture
 def service(line, cluster):
     line.create_part_type(capacity=1000)
-    return Service(line, cluster)
+    with contextlib.closing(PortReservations()) as ports:
+        yield Service(line, cluster, ports.choose_port())
 
 
 @pytest.fixture

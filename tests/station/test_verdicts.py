@@ -72,7 +72,7 @@ def test_a_verdict_compares_the_largest_exact_distance_with_the_threshold(line, 
 
 def test_a_calibration_on_approved_parts_logs_a_warning(line, station, caplog):
     station.calibrate_threshold(parts := line.sample_parts(19), 0.05)
-    assert not caplog.records
+    assert not [r for r in caplog.records if r.name.startswith("refbank.station.calibration")]
     station.calibrate_threshold([*parts, line.export_bank()[:20]], 0.05)
     assert "1 of normal_parts contain bank rows" in caplog.text
 

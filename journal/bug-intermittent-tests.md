@@ -9,6 +9,7 @@ CI and repeated runs of the suite on overloaded cores found these.
 | `test_a_credential_ends_with_its_deleted_part_type` got "is limited to part_types" instead of "issued for the deleted" when nodes were drawn uniformly | A fault of the product: a scoring connection that opened after the deletion got a credential from which the name was already removed. It refused, but named the wrong cause | The session keeps the whole credential, and checks each frame and probe against the deletions. The test now always opens such a connection, and fails without the change |
 | `test_scrubbing_reports_a_corrupt_blob_but_no_collected_one` and `test_a_calibration_on_approved_parts_logs_a_warning`, found by reading | They asserted on the log records of the whole process, which include those of other tests' threads and finalizers. An injected record failed the first | They read only the loggers of the code under test |
 | `tests/station/test_service.py`, found by reading and never seen to fail | It released an ephemeral port seconds before the service bound it | It reserves the port, as local nodes do |
+| `test_a_late_attempt_undoes_no_later_member_change`, found by reading and never seen to fail | Its client also listed the unstarted member, so a failover from a slow node added a request to those that it replays by index | The client lists only the running node |
 
 **Second reading,** by a reviewer who wrote neither change. The OpenAPI test retries 429 and 503, as the
 API tells callers to. An operation that always answers so still fails it, and every check of the final

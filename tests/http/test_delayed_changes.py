@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from refbank import AsyncClient
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.messages import PartTypeSettings
@@ -65,7 +66,7 @@ async def test_a_late_attempt_undoes_no_later_member_change(tmp_path, monkeypatc
         index = cluster.add_node_bundle(NodeSpec(group="archive"))
         member = cluster.members[index]
         monkeypatch.setattr(Transport, "open_response", record_request)
-        async with cluster.create_async_client() as client:
+        async with AsyncClient(cluster.endpoints[:1], cluster.admin_token) as client:
             for method in methods.split():
                 if method == "PUT":
                     await client.add_member(member)

@@ -8,7 +8,7 @@ three truncated frames, 19 of 20 defective parts passed without their defective 
 **Cause.** The model's scale is a 90% quantile, and a patch count that recurred was a variant's. One frame
 of low contrast with the usual mean also set the smallest spread.
 
-**Fix.** A new calibration first runs a forward search. It omits the fifth of the parts with the farthest
+**First attempt.** A new calibration first runs a forward search. It omits the fifth of the parts with the farthest
 means, fits a model, adds the parts that this accepts, and repeats. The rest is set aside and listed, unless
 the model rejects more than a fifth. The same follows for the lowest spreads. Low patch counts are
 compared with the quantile at a fifth. Adding parts back keeps a continuous distribution nearly whole.
@@ -25,15 +25,20 @@ compared with the quantile at a fifth. Adding parts back keeps a continuous dist
 | Plates without a bore, with a probability of 30% | 0; 7.4 | 0; 0.9 |
 | A `clustered` variant with a probability of 15% | 2.0; 5.1 | 0.5; 12.7 |
 
-With 12, 16 or 20 faulty frames of 99, or 3 of 19, the check accepted all half-covered or blurred plates
-before, and accepts none now. It also accepts no synthetic obstructed, truncated or low-contrast frame.
+That refused all half-covered or blurred plates with up to 20 faulty frames of 99, but the last row shows
+that it stops a healthy line: a good variant looks exactly like a fault. The manual had promised both, to
+set aside a fifth and to accept a variant from a tenth on, and no rule on features can do that.
 
-**Cost.** A good variant of up to a fifth looks like a fault, and is not inspected. It needs a larger share of
-the calibration parts, or `exclude_outliers=False`. Stored and imported calibrations are not searched: their
-variants would stop passing while nobody looks at the result.
+**Fix.** The same search, for under a tenth. Three low-contrast frames of 99 now set no limit, and neither
+do up to nine truncated ones.
 
-**Open.** More than a fifth counts as a variant. So does a frame that lacks under 23% of its patches and is
-otherwise typical, as with a varying mask (expected failure `test_a_slightly_truncated_frame_sets_no_limit`).
+**Cost.** With 99 parts, refusals stay at 0 on the public workloads and the plates. They rise from 0.6% to
+1.1% with the variant of 15%, from 3.2% to 3.9% with exponential brightness, and from 1.4% to 2.0% with
+skewed patch counts. A variant under a tenth with far fewer patches needs `exclude_outliers=False`. Stored
+and imported calibrations are not searched: their variants would stop passing while nobody looks.
 
-**Tests.** In `tests/station/test_accepted_parts.py`, `test_faulty_frames_of_up_to_a_fifth_set_no_limit`
-and `test_variants_of_over_a_fifth_are_no_minority`.
+**Open.** A fault in a tenth of the frames or more counts as a variant. So does a frame that lacks under 23%
+of its patches and is otherwise typical, as with a varying mask. Both have an expected failure.
+
+**Tests.** In `tests/station/test_accepted_parts.py`, `test_faulty_frames_set_no_limit`
+and `test_variants_of_over_a_tenth_are_no_minority`.

@@ -96,22 +96,27 @@ FRAME_FAULTS = {
 @pytest.mark.parametrize(
     ("fault", "faulty_count"),
     [
-        ("obstructed", 12),
-        ("obstructed", 20),
+        ("obstructed", 9),
+        pytest.param(
+            "obstructed",
+            20,
+            marks=pytest.mark.xfail(strict=True, reason="so many count as a good variant"),
+        ),
         ("low_contrast", 1),
-        ("low_contrast", 20),
+        ("low_contrast", 9),
         ("truncated", 3),
-        ("truncated", 20),
+        ("truncated", 9),
     ],
 )
-def test_faulty_frames_of_up_to_a_fifth_set_no_limit(line, station, fault, faulty_count):
+def test_faulty_frames_set_no_limit(line, station, fault, faulty_count):
     parts, add_fault = sample_parts(line, 99), FRAME_FAULTS[fault]
     parts[:faulty_count] = map(add_fault, parts[:faulty_count])
     calibration = station.calibrate_threshold(parts)
     for current in iterate_lifecycle(line, station):
         assert current.inspect_part(add_fault(line.export_bank())).outcome == "not_inspected"
         assert current.inspect_part(line.export_bank()).outcome == "pass"
-    assert calibration.outlier_indices == list(range(faulty_count))
+    assert calibration.outlier_indices[:faulty_count] == list(range(faulty_count))
+    assert find_unlike_minority([*map(summarize_part, parts)]).sum() == faulty_count
 
 
 @pytest.mark.xfail(strict=True, reason="it looks like a good part with a slightly smaller mask")
@@ -120,8 +125,8 @@ def test_a_slightly_truncated_frame_sets_no_limit(line, station):
     assert station.inspect_part(sample_bank_rows(line, 330)).outcome == "not_inspected"
 
 
-@pytest.mark.parametrize("variant_counts", [[99], [75, 24], [50, 49], [33] * 3, [15, 4]])
-def test_variants_of_over_a_fifth_are_no_minority(variant_counts):
+@pytest.mark.parametrize("variant_counts", [[99], [88, 11], [75, 24], [50, 49], [33] * 3, [15, 4]])
+def test_variants_of_over_a_tenth_are_no_minority(variant_counts):
     rng = np.random.default_rng(0)
     summaries = [
         summarize_part(rng.normal(index, 0.7**index, (PATCH_COUNT >> index, 16)))

@@ -31,8 +31,7 @@ _MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in on
 # ratio at _QUANTILE.
 _COUNT_RATIO, _COUNT_RATIO_EXPONENT = 1.3, 3
 _MIN_VARIANT_SHARE = 0.015  # An unusual patch count is a variant's if this share repeats it.
-_MAX_MINORITY_SHARE = 0.21  # 20 of 99 parts, or 3 of 19; more unlike parts are a variant
-_MINORITY_COUNT_EXPONENT = 5  # equivalent to _COUNT_RATIO_EXPONENT, at that share's quantile
+_MAX_MINORITY_SHARE = 0.099  # 9 of 99 parts, or 1 of 19; more unlike parts are a variant
 
 
 @dataclass(frozen=True)
@@ -202,7 +201,7 @@ def _find_low_spreads(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
 def _find_low_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     counts = np.array([summary.patch_count for summary in summaries])
     low, median = np.sort(counts)[int(_MAX_MINORITY_SHARE * len(counts))], np.median(counts)
-    max_ratio = max(_COUNT_RATIO, (median / low) ** _MINORITY_COUNT_EXPONENT)
+    max_ratio = max(_COUNT_RATIO, (median / low) ** _COUNT_RATIO_EXPONENT)
     return np.asarray(counts < median / max_ratio)
 
 

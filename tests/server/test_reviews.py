@@ -287,6 +287,16 @@ def test_client_without_reviews_waits_instead_of_resending(bank, monkeypatch):
     assert bank.send_rows(rows) == receipt
 
 
+def test_a_forwarded_upload_whose_review_was_lost_is_held_again(bank):
+    cluster = bank.cluster
+    options = {"ca_certificate": cluster.ca_certificate}
+    with (
+        Client(cluster.endpoints[3:], cluster.admin_token, **options) as client,
+        pytest.raises(errors.HeldForReviewError),
+    ):
+        bank.send_rows(create_healthy_rows(), client=client, was_held=True)
+
+
 def test_lost_vectors_make_the_upload_unknown_again(bank):
     rows, contribution_id = bank.hold_upload()
     wait_until(lambda: len(bank.list_held_blobs()) == 3)

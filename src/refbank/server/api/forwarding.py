@@ -10,12 +10,18 @@ from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.call_options import PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
 from refbank.protocol.messages import Member
-from refbank.protocol.reviews import BATCH_IDS_HEADER
+from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.node import Node
 
 FORWARDED_HEADER = "Refbank-Forwarded"
-_COPIED_HEADERS = ("Authorization", PRIORITY_HEADER, TIMEOUT_HEADER, BATCH_IDS_HEADER)
+_COPIED_HEADERS = (
+    "Authorization",
+    PRIORITY_HEADER,
+    TIMEOUT_HEADER,
+    BATCH_IDS_HEADER,
+    WAS_HELD_HEADER,
+)
 _TIMEOUT_SECONDS = 600.0
 
 

@@ -88,3 +88,12 @@ def test_origins_are_read_without_the_rows_and_checked(publisher):
     path.write_bytes(path.read_bytes()[:-1] + b"x")
     with pytest.raises(MissingBlobError):
         read_origins(store.blobs, digest)
+
+
+def test_withdrawn_ids_end_with_the_newest_withdrawal(publisher):
+    contributions = [publisher.create_contribution(60) for _ in range(2)]
+    publisher.publish_version(contributions)
+    for contribution in reversed(contributions):
+        withdrawals = [create_withdrawal(contribution, [1])]
+        publisher.commit_draft(publisher.build_draft([], [], withdrawals=withdrawals))
+    assert publisher.store.history.list_withdrawn_ids(3) == [61, 1]

@@ -361,12 +361,13 @@ class History:
         return self._withdrawal_versions.get(withdrawal.withdrawal_id, 0)
 
     def list_withdrawn_ids(self, max_version: int, *, requested_only: bool = False) -> list[int]:
-        """Return the vector IDs that the versions up to `max_version` withdraw.
+        """Return the vector IDs that the versions up to `max_version` withdraw, the newest last.
 
         Without `requested_only`, they include those that an unfinished retraction has removed.
         """
         with self._lock:
-            table, first_ids = self.get_table(), sorted(self._withdrawing_versions)
+            table, versions = self.get_table(), self._withdrawing_versions
+            first_ids = sorted(versions, key=lambda first_id: (versions[first_id][-1], first_id))
         records = self._read_records(
             table[table["first_vector_id"].searchsorted(first_ids)], max_version
         )

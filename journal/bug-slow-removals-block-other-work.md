@@ -7,11 +7,14 @@ were limited to a few percent of a core stood in for large banks.
 | --- | --- | --- |
 | A bulk retraction arrived during one of over 150 s. Every upload, withdrawal and retraction was then refused | Its round held acknowledgements. A merge that delays no entry has no deadline, and the hold kept all entries out | A merge of removals ends the hold after 10 s. So that the version ends, it does so only three times; a later hold counts as a delay |
 | Beside steady uploads, a withdrawal of over 240 s was interrupted in each version, with all other withdrawals | An upload that waited for the hold had passed admission before the version that refuses uploads | Each acknowledgement checks the head on which it is conditional |
-| Long retractions of four part types took all workers, and a fifth one's upload waited for the first to end | Only the same part type's entries counted as delayed | So does a part type without a worker, for the attempt to apply all removals and for a resize |
+| Long retractions of four part types took all workers, and a fifth one's upload waited for the first to end | Only the same part type's entries counted as delayed | So does a part type without a worker, for removals and for a resize |
 | From reading: a split single retraction deferred all older single ones until its last part | The newest came first, and spent the budget | Those that fit the budget come first |
 
-**Left.** Withdrawals are not split, so long ones of several part types can still take all workers. While
-an interrupted one is repeated, its part type refuses uploads, and later withdrawals wait for it.
+**Failed attempt.** Letting only the attempt to apply all removals yield left that upload waiting 449 s,
+probably because the retractions fit the budget. The final rule was checked only by its tests.
+
+**Left.** Withdrawals are not split. While an interrupted one is repeated, it keeps its worker, its part
+type refuses uploads, and later withdrawals wait for it.
 
 **Cost.** Up to three more rounds for a version. On a node with no free worker, a retraction or resize
 of over 150 s can take several versions.

@@ -361,6 +361,18 @@ async def test_all_retractions_yield_to_a_part_type_without_a_worker(nodes, monk
     assert list_retracted_versions(node) == [0, 2]
 
 
+@pytest.mark.timeout(120)
+async def test_budgeted_removals_yield_to_a_part_type_without_a_worker(nodes, monkeypatch):
+    await retract_beyond_budget(node := nodes[0], monkeypatch, 0, has_upload=False)
+    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    node.workers.is_full = node.workers.has_waiting_part_type = True
+    node._backlog.pending["q"] = PendingWork(1)
+    await publish_during_endless_removal(node)
+    assert list_retracted_versions(node) == [0, 0]
+    await node.publish_version()
+    assert list_retracted_versions(node) == [0, 3]
+
+
 async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, monkeypatch):
     receipts = await retract_beyond_budget(nodes[0], monkeypatch, 0)
     await nodes[1].retract_contribution(receipts[0])

@@ -397,6 +397,8 @@ class Publication:
                     publication_seconds += now - work.waiting_since if work else 0.0
                 elif yields_to_removals:
                     is_delaying = has_urgent_removal(tail, await self._poll_priorities())
+                # A repeated budgeted attempt must end, however busy the node is.
+                if yields_to_removals or not (self._head and self._head.has_interrupted_removals):
                     is_delaying |= self._is_blocking_other_part_type(now)
                 if deadline.is_exceeded(is_delaying or self._is_held, publication_seconds, now):
                     self._log_step("interrupted a merge of removals")

@@ -32,3 +32,9 @@ script, whose second upload screening now holds. None had an open, idle line;
 a restart the override was back, and the defect passed. An empty file, which needs no data block, now
 marks the end, and a failed write is repeated at each report and on closing:
 `test_the_end_of_an_override_survives_a_failed_write`.
+
+**After a restore,** an independent tester of restores showed that a stopped station kept its override. The
+restore had lost the covering row, which no version lists as removed, and a later contribution made the defect
+pass. The station now also scores the version in question if the cover's own version no longer exists. That
+costs one more request when the covering rows change across skipped versions:
+`test_an_override_ends_if_a_restore_has_lost_the_covering_row`.

@@ -372,3 +372,24 @@ def test_a_rejected_upload_is_held_again_after_a_restore(clientless_line, cluste
     (resent,) = line.client.list_held_contributions(line.part_type)
     assert resent.contribution_id == held.contribution_id
     assert "may have been rejected" in resent.reason
+
+
+def test_an_override_ends_if_a_restore_has_lost_the_covering_row(clientless_line, clusters):
+    line, defect = clientless_line, clientless_line.export_bank()[:20]
+    defect[0, 2] = 0.5
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        station.add_known_defect(defect, defect_id="scratch")
+        line.publish_vectors(defect)
+        line.wait_until(lambda: "'scratch'" in (station.inspect_part(defect).reason or ""))
+        station.override_known_defect("scratch")
+    clusters.restore_backup("backup")
+    line.publish_vectors(defect)
+    with clusters.open_station() as station:
+
+        def has_override_ended():
+            assert station.inspect_part(defect).outcome != "pass"
+            return not station.get_state().known_defects[0].is_overridden
+
+        line.wait_until(has_override_ended)

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.scores import ScoreResult
 from refbank.station.inspection.defect_files import Cover, KnownDefect
@@ -83,6 +83,23 @@ class CoverTracer:
             for key, cover in covers.items()
         }
 
+    def _may_lack_rows(
+        self, bank: PartTypeClient, cover: Cover, version: int, deadline: float | None
+    ) -> bool:
+        """Return whether a row of `cover` may have left the bank up to `version`."""
+        try:
+            timeout_seconds = self._compute_timeout(bank, deadline)
+            bank.client.get_manifest(bank.part_type, cover.version, timeout_seconds=timeout_seconds)
+        except NotFoundError:  # No version lists the rows that a restore or a recovery has lost.
+            return True
+        removed_ids = bank.client.list_removed_vector_ids(
+            bank.part_type,
+            after_version=cover.version,
+            version=version,
+            timeout_seconds=self._compute_timeout(bank, deadline),
+        )
+        return bool(np.isin(cover.vector_ids, removed_ids).any())
+
     def has_gap(
         self,
         bank: PartTypeClient,
@@ -105,17 +122,11 @@ class CoverTracer:
                 last_version = max(self._records[i].version or 0 for i in current.vector_ids) - 1
             if last_version <= earlier.version:
                 return False
-            removed_ids = bank.client.list_removed_vector_ids(
-                bank.part_type,
-                after_version=earlier.version,
-                version=last_version,
-                timeout_seconds=self._compute_timeout(bank, deadline),
-            )
+            if not self._may_lack_rows(bank, earlier, last_version, deadline):
+                return False
         except RefbankError as error:
             self._record_failure(error)
             return None
-        if not np.isin(earlier.vector_ids, removed_ids).any():
-            return False
         try:
             timeout_seconds = self._compute_timeout(bank, deadline)
             cover = find_version_cover(replace(bank, timeout_seconds=timeout_seconds), last_version)

@@ -498,6 +498,15 @@ def create_components(builder: DocumentBuilder) -> dict[str, Any]:
     }
 
 
+def add_integer_formats(document: dict[str, Any]) -> dict[str, Any]:
+    """Code generators default to 32 bits, which version numbers and vector IDs can exceed."""
+
+    def add_format(item: dict[str, Any]) -> dict[str, Any]:
+        return {"format": "int64"} | item if item.get("type") == "integer" else item
+
+    return dict(json.loads(json.dumps(document), object_hook=add_format))
+
+
 def list_public_endpoints() -> list[Endpoint]:
     """Return all routes but those between nodes and the files of the status page."""
     with tempfile.TemporaryDirectory() as path:
@@ -523,7 +532,7 @@ def create_document() -> dict[str, Any]:
     for endpoint in list_public_endpoints():
         operations = paths.setdefault(endpoint.path, {})
         operations[endpoint.method.lower()] = builder.create_operation(endpoint)
-    return {
+    document = {
         "openapi": "3.1.0",
         "info": {
             "title": "refbank",
@@ -541,6 +550,7 @@ def create_document() -> dict[str, Any]:
         "paths": paths,
         "components": create_components(builder),
     }
+    return add_integer_formats(document)
 
 
 if __name__ == "__main__":

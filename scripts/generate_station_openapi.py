@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from aiohttp import web
-from generate_openapi import Content, DocumentBuilder, create_components
+from generate_openapi import Content, DocumentBuilder, add_integer_formats, create_components
 
 from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation
 from refbank.station.service.bodies import MAX_SPOOLED_BYTES, MULTIPART_TYPE
@@ -67,7 +67,7 @@ def create_document() -> dict[str, Any]:
     for operation in OPERATIONS:
         item = paths.setdefault(operation.path, {})
         item[operation.method.lower()] = create_operation(builder, operation)
-    return {
+    document = {
         "openapi": "3.1.0",
         "info": {
             "title": "refbank station",
@@ -79,6 +79,7 @@ def create_document() -> dict[str, Any]:
         "paths": paths,
         "components": create_components(builder),
     }
+    return add_integer_formats(document)
 
 
 if __name__ == "__main__":

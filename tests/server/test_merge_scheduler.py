@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from refbank.errors import UnavailableError
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
@@ -46,6 +47,29 @@ async def test_node_holds_no_lease_while_it_fetches_the_uploads(nodes):
     may_finish.set()
     await merge
     assert await nodes[0].read_record(keys.LEASES + "p") == work.lease
+
+
+async def test_node_gives_up_the_lease_once_if_it_fetches_a_later_upload_slowly(nodes, monkeypatch):
+    await nodes[0].submit_rows(1)
+    merges, work = await create_scheduler(nodes[2])
+    monkeypatch.setattr(scheduler, "_MIN_FETCH_TIMEOUT_SECONDS", 0.0)
+    monkeypatch.setattr(scheduler, "_FETCH_INTERVAL_SECONDS", 0.0)
+    fetcher, may_finish = nodes[2].archive.fetcher, asyncio.Event()
+
+    async def publish_version(_):
+        fetcher.fetch_blobs = lambda _: may_finish.wait()
+        await may_finish.wait()
+
+    monkeypatch.setattr(Publication, "publish_version", publish_version)
+    with pytest.raises(UnavailableError, match="fetching the uploads"):
+        await merges._run_merge("p", work)
+    assert await nodes[0].read_record(keys.LEASES + "p") is None
+    assert work.failure_count == 1
+
+    del fetcher.fetch_blobs  # If every node is slow, one must still finish.
+    asyncio.get_running_loop().call_later(0.5, may_finish.set)
+    await merges._run_merge("p", work)
+    assert may_finish.is_set() and work.failure_count == 1
 
 
 async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatch):
@@ -90,6 +114,7 @@ def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes,
         await node.submit_rows(1)
         merges, work = await create_scheduler(node)
         node.call_peer = call_peer_slowly
+        node.archive.fetcher.fetch_blobs = AsyncMock()  # A thread could time out on the fast clock.
         merge = asyncio.create_task(merges._run_merge("p", work))
         await is_replicating.wait()
         while offset_seconds < 900:

@@ -6,7 +6,9 @@ import asyncio
 import contextlib
 import functools
 import time
+from typing import NoReturn
 
+from refbank.errors import RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member
@@ -24,6 +26,8 @@ from refbank.storage.blobs import MissingBlobError
 
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
+_FETCH_INTERVAL_SECONDS = 5.0
+_MIN_FETCH_TIMEOUT_SECONDS = 60.0
 _LOAD_STEP_SECONDS = 120.0  # A smaller difference does not justify loading a bank on another node.
 
 
@@ -99,6 +103,23 @@ class MergeScheduler:
                 manifest = await archive.read_manifest(head.digest)
                 await archive.fetcher.fetch_blobs(manifest.list_blobs())
 
+    async def _raise_when_lagging(self, archive: Archive, work: PendingWork) -> NoReturn:
+        """A commit needs the uploads that arrive during its merge, which a majority has already."""
+        started_at = time.monotonic()
+        while True:
+            await asyncio.sleep(_FETCH_INTERVAL_SECONDS)
+            # Another node must repeat the merge, so a long one gets a longer timeout.
+            timeout_seconds = max(_MIN_FETCH_TIMEOUT_SECONDS, time.monotonic() - started_at)
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    with contextlib.suppress(RefbankError, OSError):  # The merge reports it.
+                        await archive.fetcher.fetch_blobs(work.tail.list_blobs())
+            except TimeoutError:
+                raise UnavailableError(
+                    f"fetching the uploads of part_type={archive.name!r} took over "
+                    f"{timeout_seconds:.0f} s"
+                ) from None
+
     async def _run_merge(self, name: str, work: PendingWork) -> None:
         replaced, archive = work.lease, await self._archives.open_archive(name)
         await self._fetch_inputs(archive, work)
@@ -113,19 +134,24 @@ class MergeScheduler:
         self._publications[name] = publication
         merge = asyncio.create_task(publication.publish_version())
         renewal = asyncio.create_task(lease.renew_until_lost())
+        tasks: list[asyncio.Task[None]] = [merge, renewal]
+        if not work.failure_count:  # Otherwise the other nodes have had their turn.
+            tasks.append(asyncio.create_task(self._raise_when_lagging(archive, work)))
         try:
             # The lease is renewed through other nodes' etcd, so it would outlive a stalled disk.
-            await self._disk.watch_merge_step(
-                asyncio.wait([merge, renewal], return_when=asyncio.FIRST_COMPLETED)
+            finished, _ = await self._disk.watch_merge_step(
+                asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             )
             # The commit itself deletes the lease.
             if merge.done() or publication.is_committing:
                 await merge
+            else:
+                finished.pop().result()
         finally:
-            has_failed = merge.done() and not merge.cancelled() and merge.exception() is not None
+            has_failed = any(t.done() and not t.cancelled() and t.exception() for t in tasks)
             del self._publications[name]
-            merge.cancel()
-            renewal.cancel()
+            for task in tasks:
+                task.cancel()
             # One attempt, so that a compaction that fails a publication cannot fail the next one.
             archive.compaction.discard_compaction(publication.compaction)
             self._services.space.release_space(name, "merge")

@@ -316,6 +316,19 @@ async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
     await nodes[1].submit_rows(4)
 
 
+@pytest.mark.xfail(strict=True, raises=errors.OverloadedError, reason="withdrawals are not split")
+@pytest.mark.timeout(120)
+async def test_uploads_are_accepted_during_a_slow_withdrawal(nodes, monkeypatch):
+    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    receipt = await (node := nodes[0]).submit_rows(1)
+    await node.publish_version()
+    await node.submit_rows(2)
+    await withdraw_row(node, receipt.contribution_id)
+    await publish_during_endless_removal(node)
+    await node.submit_rows(3)
+
+
 @pytest.mark.timeout(120)
 async def test_a_slow_merge_of_removals_ends_a_mandatory_hold(nodes, monkeypatch):
     monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)

@@ -26,3 +26,7 @@ Testers read these in the code.
 
 - The checker does not require a retraction from after a backup that a station had seen.
 - `cluster up`, `down`, `mark-stale` and the `orphans` commands have no interruption test.
+- A backup by the command of 0.4.0 drops `Tombstone.ends_credentials`.
+- A token for a name's second part type reaches the first after `restore --keep-credentials`.
+- `skip_lost_versions` derives vector IDs from the lost version, which is too low after a late clock.
+- No run has forced packing or a background compaction after vector IDs jumped.

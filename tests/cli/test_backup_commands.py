@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from refbank import Station
-from refbank.banks.backup import open_backup_blobs, read_backup_index
+from refbank.banks.backup import list_entry_blobs, open_backup_blobs, read_backup_index
 from refbank.banks.store import read_ledger_chunk
 from refbank.cli import backup
 from refbank.client.restore import RestoreClient
@@ -266,3 +266,39 @@ def test_pruning_precedes_the_copying(
     index = read_backup_index(Path("backup"))
     assert [entry.part_type.name for entry in index.entries] == ["hood"]
     assert (index.deleted_entries, index.tombstones) == ((), (tombstone,))
+
+
+@pytest.mark.parametrize(
+    ("function_name", "reuses_name", "options"),
+    [
+        ("has_version", False, ()),
+        ("download_missing_blob", False, ("--prune-deleted",)),
+        ("_get_pending_removals", True, ("--verify",)),
+    ],
+)
+def test_backup_completes_if_a_part_type_is_deleted_meanwhile(
+    cli, old_cluster, publish_part_type, monkeypatch, function_name, reuses_name, options
+):
+    """The deletion precedes the backup's first call of `function_name`."""
+    client, function = old_cluster.create_client(), getattr(backup, function_name)
+    deleted_head = publish_part_type(client, "door")
+    cli.read_text("backup", "backup")
+    publish_part_type(client, "door", 2)
+    expected = {"hood": publish_part_type(client, "hood").digest}
+
+    def delete_and_call(*arguments, **keywords):
+        monkeypatch.setattr(backup, function_name, function)
+        client.delete_part_type("door")
+        if reuses_name:
+            expected["door"] = publish_part_type(client, "door", 3).digest
+        return function(*arguments, **keywords)
+
+    monkeypatch.setattr(backup, function_name, delete_and_call)
+    cli.read_text("backup", "backup", *options)
+    index = read_backup_index(Path("backup"))
+    assert {entry.part_type.name: entry.digest for entry in index.entries} == expected
+    assert [entry.part_type for entry in index.entries] == client.list_part_types()
+    assert [tombstone.part_type_id for tombstone in index.tombstones] == ["door"]
+    assert [entry.digest for entry in index.deleted_entries] == [deleted_head.digest]
+    for entry in (*index.entries, *index.deleted_entries):
+        list_entry_blobs(Path("backup"), entry, verify=True)

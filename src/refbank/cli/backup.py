@@ -34,7 +34,13 @@ from refbank.cli.downloads import download_missing_blob
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, print_json, print_table
 from refbank.client.sync_client import Client
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.identity import (
     classify_cluster,
@@ -192,6 +198,84 @@ def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
         )
 
 
+def _update_backup(
+    client: Client,
+    directory: Path,
+    config: Path,
+    tombstones: tuple[Tombstone, ...],
+    pruned_ids: set[str],
+    verify: bool,
+) -> BackupIndex:
+    """Copy the cluster and replace the index. Fails if `tombstones` are no longer current."""
+    stored = read_backup_index(directory) if (directory / INDEX_NAME).exists() else None
+    identity = client.fetch_cluster_identity()
+    if stored and stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
+        raise ConflictError(
+            f"{directory} holds a backup of another cluster: this is "
+            f"{describe_foreign_cluster(stored.cluster, identity)}; use a new directory"
+        )
+    deleted_ids = {tombstone.part_type_id for tombstone in tombstones}
+    stored_entries = (*stored.entries, *stored.deleted_entries) if stored else ()
+    deleted = [e for e in stored_entries if e.part_type.part_type_id in deleted_ids]
+    previous = [entry for entry in stored_entries if entry not in deleted]
+    for entry in previous:
+        if entry.digest is not None and not has_version(client, entry):
+            raise ConflictError(
+                f"{directory} holds version={entry.version} of part_type="
+                f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
+            )
+    if pruned_ids:  # Before the copying, which may need the space.
+        pruned = tuple(t for t in tombstones if t.part_type_id in pruned_ids)
+        prune_deleted_entries(directory, stored, pruned)
+    credentials = tuple(client.list_credentials())
+    created_at, entries, copies = time.time(), [], []
+    for part_type in client.list_part_types(from_quorum=True):
+        if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
+            raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
+        version, digest = 0, None
+        # Before the head, which then lists those that are matched and published meanwhile.
+        unmatched = _list_unmatched_retractions(client, part_type.name)
+        pending = _get_pending_removals(client, part_type.name)
+        if (head := find_manifest(client, part_type.name)) is not None:
+            blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
+            copies.append(_copy_version(client, blobs, head, verify))
+            version, digest = head.version, head.digest
+        entries.append(
+            BackupEntry(
+                part_type=part_type,
+                version=version,
+                digest=digest,
+                unmatched_retractions=unmatched,
+                pending_removals=pending,
+            )
+        )
+    index = BackupIndex(
+        created_at=created_at,
+        entries=tuple(entries),
+        credentials=credentials,
+        authority_digest=read_authority_digest(config),
+        cluster=identity,
+        receipt_keys=tuple(client.list_receipt_keys()),
+        tombstones=tombstones,
+        deleted_entries=tuple(e for e in deleted if e.part_type.part_type_id not in pruned_ids),
+    )
+    # A head that was read after a deletion may be that of the name's next part type.
+    if _list_tombstones(client) != tombstones:
+        raise UnavailableError("a part type was deleted during the backup; retry")
+    if get_cluster_id(client.get_cluster_identity()) != identity.cluster_id:
+        raise UnavailableError("the cluster was restored during the backup; retry")
+    if omitted := {e.part_type.name for e in previous if e.digest} - {
+        copied.head.part_type for copied in copies
+    }:
+        raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
+    write_backup_index(directory, index)
+    for copied in copies:
+        _compact_backup(client, copied)
+    if verify:
+        _verify_deleted_entries(directory, index)
+    return index
+
+
 def run_backup_command(
     directory: BackupArgument,
     verify: Annotated[
@@ -205,72 +289,18 @@ def run_backup_command(
 ) -> None:
     """Copy a running cluster's published versions. A later run copies only what is new."""
     with open_client(config) as client, lock_backup(directory):
-        stored = read_backup_index(directory) if (directory / INDEX_NAME).exists() else None
-        identity = client.fetch_cluster_identity()
-        if stored and stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
-            raise ConflictError(
-                f"{directory} holds a backup of another cluster: this is "
-                f"{describe_foreign_cluster(stored.cluster, identity)}; use a new directory"
-            )
         tombstones = _list_tombstones(client)
-        deleted_ids = {tombstone.part_type_id for tombstone in tombstones}
-        stored_entries = (*stored.entries, *stored.deleted_entries) if stored else ()
-        deleted = [e for e in stored_entries if e.part_type.part_type_id in deleted_ids]
-        previous = [entry for entry in stored_entries if entry not in deleted]
-        for entry in previous:
-            if entry.digest is not None and not has_version(client, entry):
-                raise ConflictError(
-                    f"{directory} holds version={entry.version} of part_type="
-                    f"{entry.part_type.name!r}, which this cluster lacks; use a new directory"
-                )
-        if prune_deleted:  # Before the copying, which may need the space.
-            prune_deleted_entries(directory, stored, tombstones)
-        credentials = tuple(client.list_credentials())
-        created_at, entries, copies = time.time(), [], []
-        for part_type in client.list_part_types(from_quorum=True):
-            if part_type.part_type_id in deleted_ids:  # The node's catalog lags.
-                raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
-            version, digest = 0, None
-            # Before the head, which then lists those that are matched and published meanwhile.
-            unmatched = _list_unmatched_retractions(client, part_type.name)
-            pending = _get_pending_removals(client, part_type.name)
-            if (head := find_manifest(client, part_type.name)) is not None:
-                blobs = open_backup_blobs(directory, part_type.name, part_type.part_type_id)
-                copies.append(_copy_version(client, blobs, head, verify))
-                version, digest = head.version, head.digest
-            entries.append(
-                BackupEntry(
-                    part_type=part_type,
-                    version=version,
-                    digest=digest,
-                    unmatched_retractions=unmatched,
-                    pending_removals=pending,
-                )
-            )
-        index = BackupIndex(
-            created_at=created_at,
-            entries=tuple(entries),
-            credentials=credentials,
-            authority_digest=read_authority_digest(config),
-            cluster=identity,
-            receipt_keys=tuple(client.list_receipt_keys()),
-            tombstones=tombstones,
-            deleted_entries=() if prune_deleted else tuple(deleted),
-        )
-        # A head that was read after a deletion may be that of the name's next part type.
-        if _list_tombstones(client) != tombstones:
-            raise UnavailableError("a part type was deleted during the backup; retry")
-        if get_cluster_id(client.get_cluster_identity()) != identity.cluster_id:
-            raise UnavailableError("the cluster was restored during the backup; retry")
-        if omitted := {e.part_type.name for e in previous if e.digest} - {
-            copied.head.part_type for copied in copies
-        }:
-            raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
-        write_backup_index(directory, index)
-        for copied in copies:
-            _compact_backup(client, copied)
-        if verify:
-            _verify_deleted_entries(directory, index)
+        # The option does not cover later deletions, whose copies may be needed for `--undelete`.
+        pruned_ids = {tombstone.part_type_id for tombstone in tombstones if prune_deleted}
+        while True:
+            try:
+                index = _update_backup(client, directory, config, tombstones, pruned_ids, verify)
+                break
+            except RefbankError:
+                # A deletion can fail any step. The next attempt reuses the copied blobs.
+                previous_tombstones, tombstones = tombstones, _list_tombstones(client)
+                if tombstones == previous_tombstones:
+                    raise
     for entry in index.deleted_entries:
         print(
             f"note: the backup keeps the deleted part_type_id={entry.part_type.part_type_id!r} for "

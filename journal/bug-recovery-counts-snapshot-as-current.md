@@ -14,3 +14,6 @@ operator discard them, and the status reports them until then.
 **Cost.** The warning can name a group that lost nothing.
 
 **Test.** `test_a_recovery_from_a_snapshot_warns_and_keeps_a_scoring_nodes_revocations`.
+
+**Open.** An orphaned retraction applies only once an operator restores it. The expected failure
+`test_lost_retraction_applies_when_the_node_that_holds_it_returns` shows that.

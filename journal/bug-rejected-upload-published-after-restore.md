@@ -14,3 +14,5 @@ such as a later retraction or the station's sum of outliers.
 station's knowledge needs a second approval. A station that never learned of the hold cannot mark it.
 
 **Test.** `test_a_rejected_upload_is_held_again_after_a_restore` in `tests/station/test_restores.py`.
+The open case has the expected failure
+`test_a_rejected_upload_stays_unpublished_after_a_restore_if_its_response_was_lost`.

@@ -22,3 +22,10 @@ vectors a second, averaged between two restores.
 **Tests.** `test_restore_gives_no_lost_vector_id_to_another_row` and
 `test_a_bank_with_skipped_vector_ids_is_recomputed_and_verified`. The first replaces the tester's
 script, which expects the lost ID to trace to its lost row; it now raises `NotFoundError`.
+
+**Second reader.** The first test is as strict as the script: it also forbids a trace to another
+row, and adds a second restore and a part type that the backup lacks. With the skip disabled, it
+fails (first new ID 50, lost ID 99). The script's control, which traces a backed-up ID, still passes.
+
+**Open.** IDs are reused if a node of the storage group runs 0.4.0 at that version. That case of
+`test_first_version_after_a_restore_skips_lost_vector_ids` is an expected failure.

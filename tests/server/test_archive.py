@@ -1,6 +1,7 @@
 """What garbage collection keeps, what repair fetches, and how a node follows the head."""
 
 import msgspec
+import pytest
 
 from refbank.protocol.messages import PartTypeSettings
 from refbank.server.archive import archive
@@ -86,3 +87,30 @@ async def test_lost_version_is_replaced_and_its_contribution_is_kept_as_an_orpha
     assert [entry.receipt for entry in node.archive.orphans] == [receipt]
     await node.archive.collect_garbage()
     assert node.archive.orphans[0].blob in node.blobs
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the ledger lacks the retraction"),
+    reason="only `refbank orphans restore` applies an orphaned retraction",
+)
+async def test_lost_retraction_applies_when_the_node_that_holds_it_returns(nodes):
+    node, other = nodes[:2]
+    await node.archive.collect_garbage()
+    receipt = await node.submit_rows(1)
+    await node.publish_version()
+    first_head = await node.read_record(keys.HEADS + "p")
+    retraction = (await node.retract_contribution(receipt)).retraction
+    await node.publish_version()
+    await node.archive.reconcile_copies()
+
+    # The store returns to version 1, and the other nodes commit another version 2.
+    await other.coordinator.transact(puts={keys.HEADS + "p": first_head.value})
+    await publish_rows(other, 2)
+    await node.coordinator.refresh_catalog()
+    await node.archive.reconcile_copies()
+    await node.archive.repair_blobs(is_complete=True)
+    await publish_rows(node, 3)
+    record = await node.ingest.read_contribution(receipt.contribution_id)
+    assert retraction in (*node.archive.orphans, record.retraction)
+    assert record.retraction == retraction, "the ledger lacks the retraction"

@@ -393,3 +393,35 @@ def test_an_override_ends_if_a_restore_has_lost_the_covering_row(clientless_line
             return not station.get_state().known_defects[0].is_overridden
 
         line.wait_until(has_override_ended)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is published"),
+    reason="neither the backup nor the station has a record of the hold",
+)
+def test_a_rejected_upload_stays_unpublished_after_a_restore_if_its_response_was_lost(
+    clientless_line, clusters, monkeypatch
+):
+    line, submit_contribution = clientless_line, Client.submit_contribution
+
+    def submit_without_response(*arguments, **options):
+        with contextlib.suppress(errors.HeldForReviewError):
+            submit_contribution(*arguments, **options)
+        raise errors.UnavailableError("the response was lost")
+
+    defect = line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "early")
+    line.retract_contribution(*clusters.sync_station("s2", defect))
+    with monkeypatch.context() as patch, clusters.open_station() as station:
+        patch.setattr(Client, "submit_contribution", submit_without_response)
+        station.add_approved_patches(defect)
+        assert station.sync_contributions() == []
+        assert not station.get_state().held_uploads
+    (held,) = line.client.list_held_contributions(line.part_type)
+    line.client.reject_contribution(line.part_type, held.contribution_id, reason="a defect")
+    clusters.restore_backup("early")
+    with clusters.open_station() as station:
+        for receipt in station.sync_contributions():
+            line.client.wait_until_published(receipt)
+    assert line.compute_distances(defect).min() > 2, "the rejected upload is published"

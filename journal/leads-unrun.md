@@ -20,12 +20,16 @@ Testers read these in the code.
 - An upload's estimate omits the history behind the rows that it evicts.
 - Unsampled uploads count at their worst case, so a burst through other nodes may interrupt removals.
 - A long removal inflates `merge_slowdown`, which also counts against other part types.
+- An `OSError` while a merger fetches its inputs gets no backoff, and a fetch never leaves a slow source.
 - Admission across 30 part types has not run under a fleet's load.
 
 **Operations**
 
 - The checker does not require a retraction from after a backup that a station had seen.
 - `cluster up`, `down`, `mark-stale` and the `orphans` commands have no interruption test.
+- `remove-node` may trust an old verification of the remaining node's blobs.
+- A recovery prefers a tail entry in SQLite to its checksummed copy, and a running node adopts a corrupt
+  SQLite catalog.
 - A backup by the command of 0.4.0 drops `Tombstone.ends_credentials`.
 - A token for a name's second part type reaches the first after `restore --keep-credentials`.
 - `skip_lost_versions` derives vector IDs from the lost version, which is too low after a late clock.

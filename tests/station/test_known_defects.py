@@ -123,7 +123,8 @@ def test_an_override_ends_on_an_idle_line(scene, line, station, monkeypatch):
 
 
 def test_a_looser_calibration_blocks_without_naming_a_contribution(scene, line, station):
-    station.calibrate_threshold([scene.create_defect(0.6) for _ in range(9)], 0.1)
+    parts = [scene.create_defect(0.6) for _ in range(9)]
+    station.calibrate_threshold(parts, 0.1, allow_young_bank=True)
     line.wait_until(lambda: station.get_state().blocking_defect_ids)  # on an idle line
     assert station.get_state().known_defects[0].contribution_ids == []
     assert "the calibration" in station.inspect_part(scene.create_defect(0.2)).reason

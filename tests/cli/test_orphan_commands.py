@@ -10,6 +10,7 @@ from refbank.testing.waiting import wait_until
 pytestmark = pytest.mark.timeout(900)
 
 LIMIT = {"timeout_seconds": 240}
+UPLOAD = {"skip_review": True, **LIMIT}
 
 
 @pytest.fixture
@@ -72,6 +73,71 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
         assert orphan["contribution_id"] == expected_id
         assert cli.read_json("orphans", *arguments) == []
     assert cli.read_json("orphans", "discard", "door") == []
+    assert client.list_orphans() == []
+
+
+def lose_part_type(cli, cluster, rows):
+    """Return the receipt of a lost part type's contribution, which the stopped node-2 holds."""
+    client = cluster.create_client()
+    wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:3]), **LIMIT)
+    cluster.stop_node(0)
+    client.create_part_type("hood", 16, 1000, **LIMIT)
+    receipt = client.submit_contribution("hood", rows, station_id="s", sequence=0, **UPLOAD)
+    client.wait_until_published(receipt, **LIMIT)
+    for index in (1, 2):
+        cluster.stop_node(index)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
+    for index in (0, 1):
+        cluster.start_node(index)
+    return receipt
+
+
+@pytest.mark.parametrize(
+    ("is_node_stopped", "has_own_data"),
+    [
+        (True, False),
+        (False, True),
+        pytest.param(
+            True,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                reason="a node that never read the deleted ledger cannot identify its orphans",
+            ),
+        ),
+    ],
+)
+def test_deleting_a_recreated_part_type_keeps_the_orphans(
+    cli, cluster, create_rows, is_node_stopped, has_own_data
+):
+    receipt = lose_part_type(cli, cluster, create_rows(10, 0))
+    client, directory = cluster.create_client(), cluster.get_data_directory(2) / "part-types/hood"
+    if not is_node_stopped:
+        cluster.start_node(2)
+        wait_until_listed(client, [receipt.contribution_id])
+    client.create_part_type("hood", 8, 1000, **LIMIT)
+    if has_own_data:
+        rows = create_rows(10, 1)[:, :8].copy()
+        own = client.submit_contribution("hood", rows, station_id="t", sequence=0, **UPLOAD)
+        client.wait_until_published(own, **LIMIT)
+    client.delete_part_type("hood", **LIMIT)
+    if not is_node_stopped:
+        cluster.stop_node(2)
+    cluster.start_node(2)
+    wait_until(lambda: {path.name for path in directory.glob("*")} <= {"orphans"}, **LIMIT)
+    assert sum(path.is_file() for path in directory.glob("orphans/blobs/*")) == 1
+    wait_until_listed(client, [receipt.contribution_id])
+
+    def restore_orphan():  # The answering node may not see node-2 as live yet.
+        client.restore_orphans("hood", [receipt.contribution_id])
+        return not directory.exists()
+
+    client.create_part_type("hood", 16, 1000, **LIMIT)
+    wait_until(restore_orphan, **LIMIT)
+    version = client.wait_until_published(receipt, **LIMIT)
+    assert [record.receipt for record in client.list_contributions("hood")] == [receipt]
+    assert len(client.export_vector_ids("hood", version)) == 10
     assert client.list_orphans() == []
 
 

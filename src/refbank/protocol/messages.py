@@ -82,6 +82,7 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     deleted_by: str
     # Credentials that were limited to the name reach no later part type of it. False before 0.5.0.
     ends_credentials: bool = False
+    was_empty: bool = False  # It had no ledger entry, so each entry under its ID is an orphan.
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -309,6 +309,7 @@ class Archive:
                 extra={"fields": {"contribution_ids": list(map(get_contribution_id, orphans))}},
             )
         self.orphans = orphans
+        await asyncio.to_thread(self.copies.write_orphan_ids, orphans, self.store.history, tail)
 
     async def _delete_published_copies(self, entries: Sequence[Entry]) -> None:
         """A recovery finds published entries through the catalog, and a returning node through its

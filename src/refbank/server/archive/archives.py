@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,11 +16,13 @@ from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies
+from refbank.server.archive.retained_orphans import RetainedOrphans
 from refbank.server.archive.scrubbing import scrub_store
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.concurrency import SingleFlight, start_background_task
+from refbank.server.ledger.tail import Entry
 
 _SCRUB_IDLE_RATIO = 10
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
@@ -36,6 +37,8 @@ class Archives:
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
         self._scrubbing_errors: list[str] = []  # of the last pass
         self._verification: asyncio.Task[None] | None = None
+        self._deletion_lock = asyncio.Lock()
+        self.retained_orphans: dict[str, list[Entry]] = {}  # by the ID of a deleted part type
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
@@ -96,19 +99,32 @@ class Archives:
         )
         return sorted(key for key in ids if names.get(key) not in maintained)
 
+    def open_retained_orphans(self, part_type_id: str) -> RetainedOrphans:
+        is_storage_node = self._coordinator.peers.member.group is not None
+        return RetainedOrphans(self._directory / part_type_id, is_storage_node=is_storage_node)
+
     async def delete_directories(self) -> None:
-        """Free the disk of deleted part types. The next call repeats what a late write undoes."""
-        catalog = self._coordinator.catalog
-        if not (deleted_ids := set(catalog.tombstones)):
-            return
-        for part_type_id in deleted_ids:
-            self._archives.pop(part_type_id, None)
-        for path in await asyncio.to_thread(list, self._directory.glob("*")):
-            if path.name in deleted_ids:
-                with contextlib.suppress(OSError):  # The deletion may be what a full disk needs.
-                    await catalog.save_catalog()
-                await asyncio.to_thread(shutil.rmtree, path)
-                logger.info("deleted the files of part_type_id=%s", path.name)
+        """Free the disk of deleted part types, and update `retained_orphans`.
+
+        The next call repeats what a late write undoes.
+        """
+        if self._coordinator.catalog.tombstones:
+            await asyncio.shield(self._delete_directories())  # The lock must outlast the thread.
+
+    async def _delete_directories(self) -> None:
+        catalog, retained = self._coordinator.catalog, {}
+        async with self._deletion_lock:
+            tombstones = dict(catalog.tombstones)
+            for part_type_id in tombstones:
+                self._archives.pop(part_type_id, None)
+            for path in await asyncio.to_thread(list, self._directory.glob("*")):
+                if tombstone := tombstones.get(path.name):
+                    with contextlib.suppress(OSError):  # A full disk may need the deletion.
+                        await catalog.save_catalog()
+                    delete_files = self.open_retained_orphans(path.name).delete_other_files
+                    if orphans := await asyncio.to_thread(delete_files, tombstone):
+                        retained[path.name] = orphans
+            self.retained_orphans = retained
 
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""

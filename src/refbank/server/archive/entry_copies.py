@@ -92,6 +92,20 @@ class EntryCopies:
     def __init__(self, part_type_directory: Path) -> None:
         self.directory = part_type_directory / "entries"
         self.marker_path = self.directory / "initialized"
+        self._orphan_ids_path = self.directory / "orphan-ids"
+
+    def read_orphan_ids(self) -> set[str]:
+        content = read_checked_file(self._orphan_ids_path)
+        return msgspec.json.decode(content, type=set[str]) if content else set()
+
+    def write_orphan_ids(self, orphans: Sequence[Entry], history: History, tail: Tail) -> None:
+        """Record which contributions the ledger lacks, since a deletion removes that ledger."""
+        ids = list(map(get_contribution_id, orphans))
+        indices = history.find_indices(ids).tolist()
+        absent_ids = {key for key, index in zip(ids, indices, strict=True) if index < 0}
+        absent_ids.difference_update(map(get_contribution_id, tail.contributions))
+        if absent_ids != self.read_orphan_ids():
+            write_checked_file(self._orphan_ids_path, msgspec.json.encode(sorted(absent_ids)))
 
     def mark_initialized(self) -> None:
         """Record that this disk has copied a whole tail, so that it lacks no entry it confirmed."""

@@ -209,8 +209,9 @@ async def delete_part_type(
     parse_generation(validate_name(name, "part_type"), part_type_id)
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
     checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
+    pending_key = keys.PENDING + name
     while True:
-        snapshot = await coordinator.transact(reads=checked_keys)
+        snapshot = await coordinator.transact(reads=[*checked_keys, pending_key])
         tombstones = decode_tombstones(snapshot.records, name)
         if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
             return tombstone
@@ -233,9 +234,13 @@ async def delete_part_type(
             deleted_at=time.time(),
             deleted_by=deleted_by,
             ends_credentials=True,
+            was_empty=head is None and pending_key not in snapshot.records,
         )
+        conditions = {k: snapshot.get_revision(k) for k in checked_keys}
+        if tombstone.was_empty:
+            conditions[pending_key] = 0
         result = await coordinator.write_catalog(
-            {k: snapshot.get_revision(k) for k in checked_keys},
+            conditions,
             {key: msgspec.json.encode([*tombstones, tombstone])},
             keys.list_part_type_keys(name),
         )

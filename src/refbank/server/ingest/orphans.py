@@ -122,15 +122,22 @@ class Orphans:
 
     # This node
 
-    def list_problems(self) -> Iterator[Problem]:
+    def _get_known_orphans(self) -> EntriesByPartType:
+        """A deleted first part type's ID equals the name of its successor, so they share a key."""
+        orphans = dict(self._archives.retained_orphans)
         for archive in self._archives.list_opened():
             if archive.orphans:
-                message = (
-                    f"{self._peers.member.node_id} keeps {len(archive.orphans)} acknowledged "
-                    f"contributions or retractions that part_type={archive.name!r} has lost; run "
-                    "`refbank orphans list`, then `restore` or `discard`"
-                )
-                yield Problem("orphaned_data", archive.name, message)
+                orphans[archive.name] = orphans.get(archive.name, []) + archive.orphans
+        return orphans
+
+    def list_problems(self) -> Iterator[Problem]:
+        for name, orphans in self._get_known_orphans().items():
+            message = (
+                f"{self._peers.member.node_id} keeps {len(orphans)} acknowledged "
+                f"contributions or retractions that part_type={name!r} has lost; run "
+                "`refbank orphans list`, then `restore` or `discard`"
+            )
+            yield Problem("orphaned_data", name, message)
 
     async def search_unmaintained(self) -> None:
         """Look for orphans in the directories that no regular repair visits."""
@@ -147,20 +154,27 @@ class Orphans:
         for archive in self._archives.list_opened():
             if archive.orphans and not await asyncio.to_thread(archive.copies.list_entries):
                 archive.orphans = []
-        return {a.name: a.orphans for a in self._archives.list_opened() if a.orphans}
+        await self._archives.delete_directories()
+        return self._get_known_orphans()
 
     async def discard_own_orphans(self, name: str, contribution_ids: Collection[str]) -> None:
         """Delete the copies. Garbage collection deletes their blobs after the next version."""
         orphans = (await self.find_own_orphans()).get(name, [])
         if entries := [e for e in orphans if get_contribution_id(e) in contribution_ids]:
-            part_type = self._catalog.part_types.get(name)
-            directory_name = part_type.part_type_id if part_type else name
-            archive = await self._archives.open_directory(directory_name)
-            await asyncio.to_thread(archive.copies.delete_entries, entries)
-            await archive.reconcile_copies()
+            for archive in self._archives.list_opened():
+                if archive.name == name and (own := set(archive.orphans).intersection(entries)):
+                    await asyncio.to_thread(archive.copies.delete_entries, list(own))
+                    await archive.reconcile_copies()
+            if name in self._archives.retained_orphans:
+                copies = self._archives.open_retained_orphans(name).copies
+                await asyncio.to_thread(copies.delete_entries, entries)
+                await self._archives.delete_directories()
             logger.warning("discarded orphans", extra={"fields": {"entries": entries}})
 
     async def read_own_blob(self, part_type_id: str, digest: str) -> memoryview:
+        if part_type_id in self._archives.retained_orphans:
+            retained = self._archives.open_retained_orphans(part_type_id)
+            return await asyncio.to_thread(retained.read_blob, digest)
         for archive in self._archives.list_opened():
             if archive.part_type_id == part_type_id:
                 return await asyncio.to_thread(archive.store.blobs.read, digest)
@@ -214,7 +228,8 @@ class Orphans:
                     pass
             except (ConflictError, InvalidInputError) as error:
                 failures[item.contribution_id] = f"contribution_id={item.contribution_id!r} {error}"
-        if request.part_type_id is not None:  # That directory's history never lists the entries.
+        # Another directory's history never lists the entries.
+        if (request.part_type_id or archive.name) != archive.part_type_id:
             ids = [item.contribution_id for item in orphans if item.contribution_id not in failures]
             restored = msgspec.structs.replace(request, contribution_ids=ids)
             await self.discard_orphans(archive.name, restored)
@@ -239,7 +254,7 @@ class Orphans:
     async def _fetch_contribution(self, archive: Archive, item: OrphanEntries) -> None:
         if (contribution := item.contribution) is None:
             return
-        if item.part_type != archive.name:
+        if item.part_type != archive.part_type_id:
             await self._copy_from_lost_part_type(archive, item, contribution.blob)
         try:
             vectors = await archive.fetcher.run_with_blobs(

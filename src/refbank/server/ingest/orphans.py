@@ -13,7 +13,7 @@ import msgspec
 
 from refbank.banks.contributions import read_contribution
 from refbank.banks.origins import read_origins
-from refbank.errors import ConflictError, InvalidInputError, RefbankError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError, RefbankError
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
@@ -172,13 +172,15 @@ class Orphans:
             logger.warning("discarded orphans", extra={"fields": {"entries": entries}})
 
     async def read_own_blob(self, part_type_id: str, digest: str) -> memoryview:
-        if part_type_id in self._archives.retained_orphans:
-            retained = self._archives.open_retained_orphans(part_type_id)
-            return await asyncio.to_thread(retained.read_blob, digest)
-        for archive in self._archives.list_opened():
-            if archive.part_type_id == part_type_id:
-                return await asyncio.to_thread(archive.store.blobs.read, digest)
-        raise MissingBlobError(digest)
+        """Raise NotFoundError without an intact copy, which a peer can tell from an outage."""
+        with contextlib.suppress(MissingBlobError):
+            if part_type_id in self._archives.retained_orphans:
+                retained = self._archives.open_retained_orphans(part_type_id)
+                return await asyncio.to_thread(retained.read_blob, digest)
+            for archive in self._archives.list_opened():
+                if archive.part_type_id == part_type_id:
+                    return await asyncio.to_thread(archive.store.blobs.read, digest)
+        raise NotFoundError(f"part_type_id={part_type_id!r} has no intact blob {digest}")
 
     # The cluster
 
@@ -241,21 +243,31 @@ class Orphans:
             )
         return [item.create_message() for item in orphans]
 
-    async def _copy_from_lost_part_type(
-        self, archive: Archive, item: OrphanEntries, digest: str
-    ) -> None:
-        path = ORPHAN_BLOB_PATH.format(part_type_id=item.part_type, digest=digest)
-        for node_id in item.node_ids:
-            if digest not in archive.store.blobs:
-                with contextlib.suppress(RefbankError):
-                    body = await self._peers.call_peer(self._catalog.members[node_id], "GET", path)
-                    await asyncio.to_thread(archive.store.blobs.write, [body])
+    async def _copy_from_holders(self, archive: Archive, item: OrphanEntries, digest: str) -> None:
+        """Store the blob if one of `item.node_ids` has it. Otherwise raise any transfer error."""
+        errors, blobs = [], archive.store.blobs
+        part_type_ids = {item.part_type, archive.part_type_id}
+        for node_id, part_type_id in itertools.product(item.node_ids, part_type_ids):
+            if digest in blobs:
+                return
+            path = ORPHAN_BLOB_PATH.format(part_type_id=part_type_id, digest=digest)
+            try:
+                body = await self._peers.call_peer(self._catalog.members[node_id], "GET", path)
+                await asyncio.to_thread(blobs.write, [body])
+            except NotFoundError:
+                continue
+            except RefbankError as error:
+                errors.append(error)
+        if errors and digest not in blobs:
+            raise errors[0]
 
     async def _fetch_contribution(self, archive: Archive, item: OrphanEntries) -> None:
         if (contribution := item.contribution) is None:
             return
-        if item.part_type != archive.part_type_id:
-            await self._copy_from_lost_part_type(archive, item, contribution.blob)
+        try:
+            await archive.fetcher.fetch_blobs([contribution.blob], min(item.node_ids))
+        except MissingBlobError:  # It is under another part type ID, or a transfer has failed.
+            await self._copy_from_holders(archive, item, contribution.blob)
         try:
             vectors = await archive.fetcher.run_with_blobs(
                 lambda: asyncio.to_thread(

@@ -7,9 +7,14 @@ and later orphans were not restored.
 
 **Fix.** They are appended in batches of at most 64 withdrawals and 100,000 rows. A lost
 contribution is appended together with one withdrawal of all their rows, so no version has those
-rows. Beyond 100,000, the rest follows in the next transactions. One orphan's refusal no longer ends
-the loop.
+rows. One orphan's refusal no longer ends the loop.
 
-**Cost.** That additional withdrawal in the ledger.
+**Wrong at first.** Rows beyond 100,000 followed in later transactions, so a merge in between, or
+after a crash, published them. They are now written first, under `staged/` keys that join the tail
+together with the contribution. A commit in between deletes those keys and fails the append, which
+starts again. A merger of release 0.4.0 ignores them.
 
-**Test.** `test_orphans_of_a_reused_name_return_with_any_number_of_withdrawals`.
+**Cost.** Those additional withdrawals in the ledger.
+
+**Test.** `test_orphans_of_a_reused_name_return_with_any_number_of_withdrawals`,
+`test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows`.

@@ -9,6 +9,6 @@ def test_a_transaction_holds_at_most_100_000_withdrawn_rows():
         for start in (200_000, 100_000, 0)
     ]
     assert len(select_withdrawals(withdrawals, is_with_contribution=False)) == 1
-    (merged,) = select_withdrawals(withdrawals, is_with_contribution=True)
-    assert len(merged.row_indices) == 100_000
-    assert merged.withdrawal_id != withdrawals[0].withdrawal_id  # Its rows follow later.
+    merged = select_withdrawals(withdrawals, is_with_contribution=True)
+    assert [len(item.row_indices) for item in merged] == [100_000] * 3
+    assert merged[0].withdrawal_id != withdrawals[0].withdrawal_id  # Its rows follow later.

@@ -3,13 +3,15 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 
 from refbank.errors import ConflictError, UnavailableError
-from refbank.protocol.ledger import Contribution, Receipt
+from refbank.protocol.ledger import Contribution, Receipt, Withdrawal
 from refbank.protocol.orphans import OrphanRequest
 from refbank.server.archive.archives import Archives
 from refbank.server.ingest.orphans import Orphans, combine_entries
+from refbank.server.merging.publication import Publication
 
 CONTRIBUTION_ID = "0" * 32
 
@@ -50,3 +52,47 @@ def test_a_failed_transfer_is_not_reported_as_missing_vectors(nodes, tmp_path, p
     node.call_peer = lambda *_: holder.read_own_blob(part_type_id or "p", contribution.blob)
     with pytest.raises(ConflictError, match="no intact vectors"):
         asyncio.run(restore_entries(node, [contribution], part_type_id))
+
+
+@pytest.mark.parametrize("has_concurrent_commit", [False, True])
+def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
+    nodes, monkeypatch, has_concurrent_commit
+):
+    node, row_count, merged_tails = nodes[0], 300_000, []
+    blob = node.archive.store.write_contribution(np.zeros((row_count, 16), np.float32))
+    fields = {"withdrawn_by": "admin", "reason": "r", "withdrawn_at": 0.0}
+    entries = [create_contribution(blob, row_count)] + [
+        Withdrawal(
+            contribution_id=CONTRIBUTION_ID, row_indices=tuple(range(start, row_count, 4)), **fields
+        )
+        for start in range(3)
+    ]
+    append_to_tail, run_round = node.ingest.append_to_tail, Publication._run_round
+
+    async def record_round(publication, tail, progress):
+        merged_tails.append(tail)
+        return await run_round(publication, tail, progress)
+
+    async def append_and_fail(*arguments):
+        if has_concurrent_commit and not merged_tails:
+            await nodes[1].submit_rows(1)
+            await nodes[1].publish_version()
+            assert merged_tails[0].withdrawals == ()
+        if await append_to_tail(*arguments):
+            raise UnavailableError("the node crashed after the first append")
+        return False
+
+    async def run_scenario():
+        with pytest.raises(UnavailableError, match="crashed"):
+            await restore_entries(node, entries)
+        await node.publish_version()
+
+    monkeypatch.setattr(Publication, "_run_round", record_round)
+    node.ingest.append_to_tail = append_and_fail
+    asyncio.run(run_scenario())
+    tail = merged_tails[-1]
+    assert tail.row_count == row_count
+    np.testing.assert_array_equal(
+        np.unique(np.concatenate([item.row_indices for item in tail.withdrawals])),
+        np.flatnonzero(np.arange(row_count) % 4 != 3),
+    )

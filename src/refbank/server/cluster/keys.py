@@ -78,11 +78,18 @@ def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None)
     return prefix if contribution_id is None else f"{prefix}{contribution_id}/"
 
 
+def format_staged_prefix(part_type: str, contribution_id: str | None = None) -> str:
+    """Its keys hold withdrawals that are in the tail only while their contribution is."""
+    prefix = f"{format_tail_prefix(part_type)}staged/"
+    return prefix if contribution_id is None else f"{prefix}{contribution_id}/"
+
+
 def list_prefixes_except_retractions(part_type: str) -> list[str]:
     """Return the prefixes of all of a tail's other keys."""
     return [
         format_contribution_key(part_type, ""),
         format_withdrawal_prefix(part_type),
+        format_staged_prefix(part_type),
         f"{format_tail_prefix(part_type)}sequences/",
     ]
 

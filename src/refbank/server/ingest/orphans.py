@@ -30,6 +30,7 @@ from refbank.server.ledger.tail import Entry, format_entry_keys, get_contributio
 from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
 from refbank.server.ledger.withdrawn_approvals import create_late_withdrawals
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.metadata import TransactionResult
 
 ORPHANS_PATH = "/internal/orphans"
 ORPHAN_BLOB_PATH = ORPHANS_PATH + "/{part_type_id}/blobs/{digest}"
@@ -103,7 +104,7 @@ def select_withdrawals(
     """Return the first of `withdrawals` that fit one metadata transaction.
 
     No version may have a contribution with its withdrawn rows. So if they do not all fit beside
-    it, return one withdrawal of their rows, up to the row limit.
+    it, return their merged rows as withdrawals that each fit one transaction.
     """
     row_counts = itertools.accumulate(len(item.row_indices) for item in withdrawals)
     count = max(sum(row_count <= MAX_WITHDRAWN_ROW_COUNT for row_count in row_counts), 1)
@@ -111,8 +112,25 @@ def select_withdrawals(
     if batch == withdrawals or not is_with_contribution:
         return batch
     indices = sorted({index for item in withdrawals for index in item.row_indices})
-    row_indices = tuple(indices[:MAX_WITHDRAWN_ROW_COUNT])
-    return [msgspec.structs.replace(batch[0], row_indices=row_indices, approval=None)]
+    size = MAX_WITHDRAWN_ROW_COUNT
+    return [
+        msgspec.structs.replace(batch[0], row_indices=tuple(indices[i : i + size]), approval=None)
+        for i in range(0, len(indices), size)
+    ]
+
+
+async def _stage_withdrawal(
+    archive: Archive, snapshot: TransactionResult, withdrawal: Withdrawal
+) -> bool:
+    """Make `withdrawal` join the tail with its contribution. False if `snapshot` is outdated."""
+    name, contribution_id = archive.name, withdrawal.contribution_id
+    key = keys.format_staged_prefix(name, contribution_id) + withdrawal.withdrawal_id
+    checked_keys = [keys.HEADS + name, keys.format_contribution_key(name, contribution_id)]
+    result = await archive.coordinator.transact(
+        conditions={k: snapshot.get_revision(k) for k in checked_keys},
+        puts={key: msgspec.json.encode(withdrawal)},
+    )
+    return result.succeeded
 
 
 class Orphans:
@@ -323,6 +341,11 @@ class Orphans:
                 archive.coordinator, snapshot, upload, withdrawals
             )
         batch = select_withdrawals(withdrawals, is_with_contribution=record is None)
+        if sum(len(withdrawal.row_indices) for withdrawal in batch) > MAX_WITHDRAWN_ROW_COUNT:
+            for withdrawal in batch[1:]:
+                if not await _stage_withdrawal(archive, snapshot, withdrawal):
+                    return False
+            batch = batch[:1]
         entries[:0] = batch
         if not entries:
             return True

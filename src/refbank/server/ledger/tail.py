@@ -56,10 +56,14 @@ class Tail:
     @classmethod
     def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
         prefix = keys.format_entry_prefix(part_type)
-        ordered = sorted(
-            (r.revision, r.value) for key, r in records.items() if key.startswith(prefix)
-        )
-        entries = [ENTRY_DECODER.decode(value) for _, value in ordered]
+        values = [(r.revision, r.value) for key, r in records.items() if key.startswith(prefix)]
+        staged_prefix = keys.format_staged_prefix(part_type)
+        for key, record in records.items():
+            if key.startswith(staged_prefix):
+                contribution_key = keys.format_contribution_key(part_type, key.split("/")[-2])
+                if contribution := records.get(contribution_key):
+                    values.append((contribution.revision, record.value))
+        entries = [ENTRY_DECODER.decode(value) for _, value in sorted(values)]
         return cls(
             tuple(entry for entry in entries if isinstance(entry, Contribution)),
             tuple(entry for entry in entries if isinstance(entry, Retraction)),

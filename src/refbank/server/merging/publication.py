@@ -118,6 +118,7 @@ class Publication:
                 keys.ROLLBACKS + self._name,
                 keys.DISK_RESETS,
                 keys.format_entry_prefix(self._name),
+                keys.format_staged_prefix(self._name),
                 keys.format_priority_key(self._name, ""),
                 keys.format_radius_key(self._name, ""),
             ],

@@ -21,3 +21,8 @@ checked.
 **Test.** `test_a_spare_replaces_only_a_node_without_orphans`. The tester's script requires the
 replacement as a precondition, so it now stops there. The test requires the same result: the returning
 node's orphans are listed.
+
+**Second reader.** The test is as strict as the script about the result. It requires the exact IDs,
+where the script accepts any orphan, and it fails with the refusal disabled. It differs in two ways:
+its timeout is 240 s instead of 45 s, and it stops the spare before the node returns. A variant that
+keeps the spare running, as the script does, passed too.

@@ -15,3 +15,5 @@ CI and repeated runs of the suite on overloaded cores found these.
 API tells callers to. An operation that always answers so still fails it, and every check of the final
 answer is unchanged; it now also validates each refusal against the document. The test of a paused SQLite
 writer only gained an assertion.
+| `test_hung_disk_ends_a_search_and_fails_later_ones_at_once` counted one read, not two | The reader thread had not yet run | It counts after that read has ended |
+| `test_a_tls_handshake_may_outlast_the_connect_timeout` lost its connection | Its 50 ms timer fired before the TCP connect | The timer's action runs once the connection is accepted |

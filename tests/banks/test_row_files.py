@@ -116,9 +116,9 @@ def test_hung_disk_ends_a_search_and_fails_later_ones_at_once(files, layouts, mo
         for _ in range(3):
             with pytest.raises(UnavailableError, match="answered no read"):
                 search_indexes([shard.index], ROWS[:5])
-    assert len(calls) == 2
     resumed.set()
     files._stalled_read.result()
+    assert len(calls) == 2
     assert_same_results(shard, files)
 
 

@@ -14,6 +14,8 @@ from refbank.protocol.transport import NodeUnreachableError, Transport
 
 async def test_a_tls_handshake_may_outlast_the_connect_timeout(tmp_path, monkeypatch):
     monkeypatch.setattr(transport_module, "CONNECT_TIMEOUT_SECONDS", 0.05)
+    abort_connection, expired_sockets = transport_module._abort_if_unconnected, asyncio.Queue()
+    monkeypatch.setattr(transport_module, "_abort_if_unconnected", expired_sockets.put_nowait)
     authority = create_authority()
     node = issue_node_certificate(authority, "node", ["127.0.0.1"])
     (tmp_path / "ca.crt").write_bytes(authority.certificate)
@@ -32,6 +34,7 @@ async def test_a_tls_handshake_may_outlast_the_connect_timeout(tmp_path, monkeyp
         request = asyncio.create_task(transport.request_bytes(url, "GET", "/", timeout_seconds=60))
         accepted, _ = await asyncio.to_thread(listener.accept)
         await asyncio.sleep(0.1)  # The same loop runs the earlier timer first.
+        abort_connection(await expired_sockets.get())  # Under load, it may precede the connect.
         await asyncio.to_thread(answer_request, accepted)
         assert await request == b"ok"
     await transport.close()

@@ -10,10 +10,10 @@ CI and repeated runs of the suite on overloaded cores found these.
 | `test_scrubbing_reports_a_corrupt_blob_but_no_collected_one` and `test_a_calibration_on_approved_parts_logs_a_warning`, found by reading | They asserted on the log records of the whole process, which include those of other tests' threads and finalizers. An injected record failed the first | They read only the loggers of the code under test |
 | `tests/station/test_service.py`, found by reading and never seen to fail | It released an ephemeral port seconds before the service bound it | It reserves the port, as local nodes do |
 | `test_a_late_attempt_undoes_no_later_member_change`, found by reading and never seen to fail | Its client also listed the unstarted member, so a failover from a slow node added a request to those that it replays by index | The client lists only the running node |
+| `test_hung_disk_ends_a_search_and_fails_later_ones_at_once` counted one read, not two | The reader thread had not yet run | It counts after that read has ended |
+| `test_a_tls_handshake_may_outlast_the_connect_timeout` lost its connection | Its 50 ms timer fired before the TCP connect | The timer's action runs once the connection is accepted |
 
 **Second reading,** by a reviewer who wrote neither change. The OpenAPI test retries 429 and 503, as the
 API tells callers to. An operation that always answers so still fails it, and every check of the final
 answer is unchanged; it now also validates each refusal against the document. The test of a paused SQLite
 writer only gained an assertion.
-| `test_hung_disk_ends_a_search_and_fails_later_ones_at_once` counted one read, not two | The reader thread had not yet run | It counts after that read has ended |
-| `test_a_tls_handshake_may_outlast_the_connect_timeout` lost its connection | Its 50 ms timer fired before the TCP connect | The timer's action runs once the connection is accepted |

@@ -92,7 +92,8 @@ class AdministrationApi:
         return create_json_response(self._node.catalog.list_members())
 
     async def get_members_revision(self, _: web.Request) -> web.Response:
-        snapshot = await self._coordinator.transact(reads=[keys.MEMBERS])
+        """Needs no live majority, like the removal of a second voter that never started."""
+        snapshot = await self._coordinator.store.transact(reads=[keys.MEMBERS])
         return create_json_response(snapshot.get_revision(keys.MEMBERS))
 
     async def add_member(self, request: web.Request) -> web.Response:

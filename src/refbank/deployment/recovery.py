@@ -100,9 +100,13 @@ def _list_ids(entries: Iterable[Entry], *entry_types: type[Entry]) -> list[str]:
 
 
 class _Recovery:
-    def __init__(self, config: NodeConfig, transport: Transport, work_directory: Path) -> None:
+    def __init__(
+        self, config: NodeConfig, catalog: Catalog, transport: Transport, work_directory: Path
+    ) -> None:
+        """`transport` addresses its tokens to the current members of `catalog`."""
         self._config, self._transport, self._work_directory = config, transport, work_directory
-        self._catalog = Catalog(config.data_directory / CATALOG_FILE_NAME, config.members)
+        self._catalog = catalog
+        self._polled_members: set[Member] = set()
         self._identity, self._keyring = load_identity(config), config.read_keyring()
         self._revoked_ids = set(self._catalog.revoked_ids)  # of all catalogs, adopted or not
         self._node_state = NodeState(
@@ -130,10 +134,17 @@ class _Recovery:
         self._revoked_ids |= signed.revoked_ids
         return signed
 
+    def _find_unpolled_members(self) -> set[Member]:
+        """Include the members of newer catalogs. A spare with new roles is a new member."""
+        position = self._catalog.position
+        newer = [catalog for catalog in self._node_catalogs.values() if catalog.position > position]
+        members = {m for catalog in (self._catalog, *newer) for m in catalog.list_members()}
+        return members - self._polled_members
+
     async def _collect_catalogs(self) -> list[str]:
         """Adopt the newest catalog of any running storage node; return those nodes' IDs.
 
-        Other nodes contribute only the revocations that a storage node has signed.
+        Other nodes contribute only the revocations and members that a storage node has signed.
         """
 
         async def request_catalog(member: Member) -> list[str]:
@@ -156,8 +167,11 @@ class _Recovery:
             self._catalog.apply_update(reply.catalog)
             return [member.node_id]
 
-        members = self._catalog.list_members()
-        return list(itertools.chain(*await asyncio.gather(*map(request_catalog, members))))
+        running_ids: set[str] = set()
+        while members := self._find_unpolled_members():
+            self._polled_members |= members
+            running_ids.update(*await asyncio.gather(*map(request_catalog, members)))
+        return sorted(running_ids)
 
     def _add_local_directories(self, locks: contextlib.ExitStack) -> None:
         """Lock the directories of the other nodes on the SQLite file, and adopt their catalogs."""
@@ -227,6 +241,14 @@ class _Recovery:
             if self._catalog.rollbacks
             else "the cluster has a quorum; nodes with empty disks rejoin by themselves"
         )
+
+    def _check_own_membership(self) -> None:
+        voter_ids = [member.node_id for member in self._catalog.list_voters()]
+        if self._config.node_id not in voter_ids:
+            raise ConflictError(
+                f"node {self._config.node_id} has been removed or replaced; choose one of the "
+                f"voting nodes {', '.join(voter_ids)}"
+            )
 
     def _may_have_old_disks(self, old_records: Mapping[str, Record]) -> bool:
         """A disk from a snapshot looks current. Such disks are a possible cause of the failure,
@@ -300,6 +322,8 @@ class _Recovery:
             # At an equal position the catalog prevails: unlike a SQLite file, it has a checksum.
             if decode_position(old_records) > catalog.position:
                 catalog.apply_snapshot(old_records)
+        await self._collect_catalogs()  # The old store may name further members.
+        self._check_own_membership()
         old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
         tails = await self._recover_tails(old_records)
         next_versions = [
@@ -378,7 +402,7 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
         tempfile.TemporaryDirectory(prefix="recovery-", dir=parent) as work_directory,
     ):
         try:
-            recovery = _Recovery(config, transport, Path(work_directory))
+            recovery = _Recovery(config, catalog, transport, Path(work_directory))
             return await recovery.recover(lost_node_ids, locks)
         finally:
             await transport.close()

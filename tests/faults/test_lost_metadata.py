@@ -276,6 +276,64 @@ def test_recovery_from_snapshots_of_two_groups_at_different_times(
             check_bank(client, seeds, name)
 
 
+def test_recovery_reads_a_survivor_that_it_knows_as_a_spare(open_cluster):
+    """Node 0 is down while the spare replaces node 3, whose disk then cannot be the source."""
+    nodes = [NodeSpec(voting=True)] * 3 + [NodeSpec(voting=True, site="east")]
+    nodes += [NodeSpec(voting=True), NodeSpec(storage=False, scoring=False, site="east")]
+    overrides = {"replacement_delay_seconds": 10}
+    with open_cluster("etcd", nodes=nodes, config_overrides=overrides) as cluster:
+        client = cluster.create_client()
+        publish_vectors(client, 1)
+        wait_until_stored(cluster, [0, 3], "a", 1)
+        for index in (0, 3):
+            cluster.stop_node(index)
+        wait_until(
+            lambda: any(
+                node.member.node_id == "node-5" and node.member.is_voter and node.admitted
+                for node in client.get_status(**LIMIT).nodes
+            )
+        )
+        cluster.stop_node(4)  # Every majority now includes the former spare.
+        publish_vectors(client, 2)
+        wait_until_stored(cluster, [5], "a", 2)
+        kill_nodes(cluster, [1, 2])
+
+        recover_cluster(cluster, 3, expected_error="node node-3 has been removed or replaced")
+        report = recover_cluster(cluster, 0, *(f"--lost=node-{index}" for index in (1, 2, 4)))
+        assert report["versions"] == {"a": 2}
+        assert report["node_ids"] == ["node-0", "node-5"]
+        cluster.start_node(0)
+        publish_vectors(client, 3)
+        check_bank(client, [1, 2, 3])
+
+
+def test_recovery_reads_a_survivor_that_only_a_newer_catalog_names(open_cluster, tmp_path):
+    """The disk of node 0 predates node 2, which only the scoring-only node 1 knows."""
+    with open_cluster("etcd", nodes=[NodeSpec(), NodeSpec(storage=False)]) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(0)
+        publish_vectors(client, 1)
+        cluster.stop_node(0)
+        shutil.copytree(directory, tmp_path / "snapshot")
+        cluster.start_node(0)
+        cluster.add_node_bundle(NodeSpec())
+        client.add_member(cluster.members[2], **LIMIT)
+        cluster.start_node(2)
+        version = client.wait_until_published(submit_vectors(client, 2), **LIMIT)
+        wait_until_stored(cluster, [2], "a", version)
+        catalog_path = cluster.get_data_directory(1) / "catalog"
+        wait_until(lambda: "node-2" in Catalog(catalog_path, ()).members)
+        cluster.kill_node(0)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "snapshot", directory)
+
+        report = recover_cluster(cluster, 0)
+        assert report["versions"] == {"a": version}
+        assert report["node_ids"] == ["node-0", "node-1", "node-2"]
+        cluster.start_node(0)
+        publish_vectors(client, 3)
+        check_bank(client, [1, 2, 3])
+
+
 def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
     with open_cluster("sqlite") as cluster:
         client = cluster.create_client()
@@ -348,6 +406,8 @@ def test_returning_node_keeps_and_reports_what_the_cluster_lacks(open_cluster, t
         while garbage_path.exists():
             seeds.append(publish_vectors(client, 100 + len(seeds)).sequence)
 
+        with pytest.raises(ConflictError, match="node-2 holds the only copy"):
+            client.remove_member("node-2", is_replaced=True, **LIMIT)
         listed = run_command("orphans", "list", *options)
         assert [item["contribution_id"] for item in listed] == [
             receipt.contribution_id for receipt in (first, *lost.values(), other)

@@ -14,17 +14,20 @@ from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
+from refbank.server.archive.entry_copies import EntriesByPartType, get_entry_key
 from refbank.server.cluster import keys
 from refbank.server.cluster.member_history import encode_member_history
 from refbank.server.cluster.orphan_markers import encode_orphan_marker, may_hold_orphans
 from refbank.server.config import format_etcd_urls
 from refbank.server.etcd.cluster import EtcdCluster
+from refbank.server.ingest.orphans import ORPHANS_PATH
 from refbank.server.rejoin.exchange import ProgressExchange
 from refbank.server.rejoin.stores import GetMembers
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
 REPAIR_PATH = "/internal/admission/repair"
 _REPAIR_TIMEOUT_SECONDS = 600.0
+_ORPHAN_SEARCH_TIMEOUT_SECONDS = 60.0
 
 
 def _list_urls(member: Member) -> set[str]:
@@ -232,6 +235,30 @@ class Membership:
                 [member for member in remaining if member.group == removed.group]
             )
 
+    async def _request_orphan_keys(self, member: Member) -> set[tuple[str, str, str]]:
+        """Return none for an unreachable node or a failed disk, which must stay removable."""
+        if await self._exchange.exchange_with_peer(member) is None:
+            return set()
+        try:
+            body = await self._transport.request_bytes(
+                member.url, "GET", ORPHANS_PATH, timeout_seconds=_ORPHAN_SEARCH_TIMEOUT_SECONDS
+            )
+        except RefbankError:
+            return set()
+        orphans = msgspec.json.decode(body, type=EntriesByPartType)
+        return {(name, *get_entry_key(e)) for name, entries in orphans.items() for e in entries}
+
+    async def _check_orphan_copies(self, members: Sequence[Member], removed: Member) -> None:
+        """Raise ConflictError if `removed` reports an orphan that no other node reports."""
+        if not (orphan_keys := await self._request_orphan_keys(removed)):
+            return
+        others = [m for m in members if m.group == removed.group and m != removed]
+        if orphan_keys.difference(*await asyncio.gather(*map(self._request_orphan_keys, others))):
+            raise ConflictError(
+                f"node {removed.node_id} holds the only copy of acknowledged contributions or "
+                "retractions; first run `refbank orphans list`, then `restore` or `discard`"
+            )
+
     async def remove_member(
         self, node_id: str, revision: int | None = None, *, is_replaced: bool = False
     ) -> None:
@@ -240,6 +267,8 @@ class Membership:
         async def delete_member(members: list[Member], snapshot: TransactionResult) -> list[Member]:
             removed = next((member for member in members if member.node_id == node_id), None)
             if removed is not None and removed.group is not None:
+                if may_hold_orphans(snapshot.records, node_id):
+                    await self._check_orphan_copies(members, removed)
                 await self._prepare_removal(members, removed, snapshot, is_replaced=is_replaced)
             return [member for member in members if member != removed]
 

@@ -15,8 +15,8 @@ from the recovery was rejected, since it misses the second case.
 
 **Cost.** Such a node is not replaced automatically, so its group lacks a copy until the operator
 acts. That includes a node of release 0.4.0 in a cluster that was ever recovered, until it is
-upgraded. One new key prefix, `orphan-markers/`. An explicit `remove-node` or `replace-node` is not
-checked.
+upgraded. One new key prefix, `orphan-markers/`. An explicit `remove-node` or `replace-node` has
+[its own check](bug-removal-loses-orphans.md).
 
 **Test.** `test_a_spare_replaces_only_a_node_without_orphans`. The tester's script requires the
 replacement as a precondition, so it now stops there. The test requires the same result: the returning

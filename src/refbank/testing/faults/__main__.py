@@ -27,7 +27,7 @@ FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", help="Inject these, in order, instead of a draw.")
 ]
 BankScaleOption = Annotated[
-    int, typer.Option(min=1, help="Multiplies two banks' capacities, and a fifth of their uploads.")
+    int, typer.Option(min=1, help="Multiplies two banks' capacities, and fills those banks.")
 ]
 PreviousReleaseOption = Annotated[
     Path | None,

@@ -164,9 +164,7 @@ class LinePc:
         self.disk_directory.mkdir(parents=True)
         if testbed.network is not None:
             testbed.network.add_host(HOST_NAME)
-        if testbed.has_disks:
-            image_path = testbed.directory / f"{HOST_NAME}.ext4"
-            testbed.disks[self.disk_directory] = Disk(self.disk_directory, image_path)
+        testbed.mount_disk(self.disk_directory)
         np.save(
             self.patches_path, patches := COLOCATED.sample_vectors(np.random.default_rng(0), 4096)
         )

@@ -14,7 +14,8 @@ from pathlib import Path
 
 _BRIDGE_NAME = "bridge0"
 _SUBNET = "192.168.251"
-_DISK_BYTES = 768 * 2**20
+_MIN_DISK_BYTES = 768 * 2**20
+_DISK_BYTES_PER_BANK_SCALE = 4 * 2**20
 _FIFREEZE, _FITHAW, _EXT4_IOC_SHUTDOWN = 0xC0045877, 0xC0045878, 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -106,12 +107,13 @@ class Network:
 class Disk:
     """An ext4 file system in a sparse file, mounted on `directory` with that one's content."""
 
-    def __init__(self, directory: Path, image_path: Path) -> None:
+    def __init__(self, directory: Path, image_path: Path, bank_scale: int) -> None:
         self._directory, self._image_path = directory, image_path
+        self._size_bytes = max(_MIN_DISK_BYTES, bank_scale * _DISK_BYTES_PER_BANK_SCALE)
         self._filler_path = directory / "filler"
         directory.mkdir(parents=True, exist_ok=True)
         with image_path.open("wb") as image:
-            image.truncate(_DISK_BYTES)
+            image.truncate(self._size_bytes)
         run_command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-d", directory, image_path)
         self._mount_image()
 
@@ -142,7 +144,7 @@ class Disk:
         self._call_ioctl(_FITHAW)
 
     def fill_free_space(self) -> None:
-        size, step_bytes = 0, _DISK_BYTES
+        size, step_bytes = 0, self._size_bytes
         with self._filler_path.open("ab") as filler:
             while step_bytes >= 4096:
                 try:

@@ -21,6 +21,7 @@ from refbank.vectors import Vectors
 CALL_TIMEOUT_SECONDS = 8.0
 _BURST_SIZE = 8
 _QUERY_ROW_COUNT = 10
+_MAX_UPLOAD_SCALE = 30  # The checker scans every input for each row that a version changes.
 
 
 @dataclass(frozen=True)
@@ -54,7 +55,7 @@ class SummaryLoad:
             created = self._client.get_part_type(
                 part_type.name, timeout_seconds=CALL_TIMEOUT_SECONDS
             )
-            row_count *= max(created.capacity // part_type.capacity, 1)
+            row_count *= min(max(created.capacity // part_type.capacity, 1), _MAX_UPLOAD_SCALE)
         vectors = part_type.sample_vectors(rng, row_count)
         if rng.random() < 0.2:  # Rows that are repeated, within and between contributions.
             earlier = [u.vectors[:3] for u, _ in self._acknowledged if u.part_type == part_type]

@@ -127,7 +127,7 @@ class FaultTestbed:
             command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
         )
         for index in self.nodes:
-            self._mount_disk(self.cluster.get_data_directory(index))
+            self.mount_disk(self.cluster.get_data_directory(index))
         self.plants = [self._create_plant(f"plant-{index}") for index in range(PLANT_COUNT)]
         self._resources = contextlib.ExitStack()
         self.connect_client()
@@ -155,16 +155,17 @@ class FaultTestbed:
     def _get_command_prefix(self, name: str) -> list[str]:
         return self.network.get_command_prefix(name) if self.network else []
 
-    def _mount_disk(self, mount_point: Path) -> None:
+    def mount_disk(self, mount_point: Path) -> None:
         if self.has_disks:
-            self.disks[mount_point] = Disk(mount_point, self.directory / f"{len(self.disks)}.ext4")
+            image_path = self.directory / f"{len(self.disks)}.ext4"
+            self.disks[mount_point] = Disk(mount_point, image_path, self._options.bank_scale)
 
     def _create_plant(self, name: str) -> Plant:
         directory = PlantDirectory(self.directory / "plants" / name)
         if self._options.previous_release is not None:
             directory.mixed_releases_path.touch()
         self._add_host(name)
-        self._mount_disk(directory.disk_directory)
+        self.mount_disk(directory.disk_directory)
         return Plant(directory, self._get_command_prefix(name))
 
     # Clients
@@ -204,7 +205,7 @@ class FaultTestbed:
             NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting, scoring=is_scoring)
         )
         self.cluster.directory.update_node_config(f"node-{index}", {"replacement_delay_seconds": 3})
-        self._mount_disk(self.cluster.get_data_directory(index))
+        self.mount_disk(self.cluster.get_data_directory(index))
         return index
 
     def get_disk(self, index: int) -> Disk:

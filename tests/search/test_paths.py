@@ -44,7 +44,8 @@ def test_path_is_exact(instruction_set):
     ]
     result = subprocess.run(
         [sys.executable, "-c", RUN_TESTS, instruction_set, *paths],
-        env=os.environ | TARGETS[instruction_set],
+        # Under load, BLAS threads spend minutes in spin locks on the small reference products.
+        env=os.environ | TARGETS[instruction_set] | {"OPENBLAS_NUM_THREADS": "1"},
         capture_output=True,
         text=True,
     )

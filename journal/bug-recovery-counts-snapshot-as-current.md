@@ -8,12 +8,10 @@
 possible cause, and the report names every part type.
 
 **Rejected or wrong.** Comparing the disks' progress: in the reproduction, no survivor saw the
-snapshot's disk in a later state. Applying orphaned retractions automatically: the manual lets the
-operator discard them, and the status reports them until then.
+snapshot's disk in a later state.
 
 **Cost.** The warning can name a group that lost nothing.
 
 **Test.** `test_a_recovery_from_a_snapshot_warns_and_keeps_a_scoring_nodes_revocations`.
 
-**Open.** An orphaned retraction applies only once an operator restores it. The expected failure
-`test_lost_retraction_applies_when_the_node_that_holds_it_returns` shows that.
+A node that returns with such a retraction [repeats it](bug-orphaned-removals-stay-unapplied.md).

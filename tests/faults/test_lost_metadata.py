@@ -408,9 +408,10 @@ def test_returning_node_keeps_and_reports_what_the_cluster_lacks(open_cluster, t
 
         with pytest.raises(ConflictError, match="node-2 holds the only copy"):
             client.remove_member("node-2", is_replaced=True, **LIMIT)
+        wait_until(lambda: client.get_contribution("a", first.contribution_id).retracted_version)
         listed = run_command("orphans", "list", *options)
         assert [item["contribution_id"] for item in listed] == [
-            receipt.contribution_id for receipt in (first, *lost.values(), other)
+            receipt.contribution_id for receipt in (*lost.values(), other)
         ]
         run_command("orphans", "discard", "a", "typo", *options, expected_error="no orphans with")
         run_command("orphans", "discard", "a", lost[5].contribution_id, "--yes", *options)

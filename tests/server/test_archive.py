@@ -1,12 +1,12 @@
 """What garbage collection keeps, what repair fetches, and how a node follows the head."""
 
 import msgspec
-import pytest
 
 from refbank.protocol.messages import PartTypeSettings
 from refbank.server.archive import archive
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, StoreRequest
 from refbank.server.cluster import keys
+from refbank.server.ingest.orphaned_removals import repeat_removals
 
 
 async def publish_rows(node, seed):
@@ -89,11 +89,6 @@ async def test_lost_version_is_replaced_and_its_contribution_is_kept_as_an_orpha
     assert node.archive.orphans[0].blob in node.blobs
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the ledger lacks the retraction"),
-    reason="only `refbank orphans restore` applies an orphaned retraction",
-)
 async def test_lost_retraction_applies_when_the_node_that_holds_it_returns(nodes):
     node, other = nodes[:2]
     await node.archive.collect_garbage()
@@ -110,6 +105,7 @@ async def test_lost_retraction_applies_when_the_node_that_holds_it_returns(nodes
     await node.coordinator.refresh_catalog()
     await node.archive.reconcile_copies()
     await node.archive.repair_blobs(is_complete=True)
+    await repeat_removals(node.archive, node.ingest)
     await publish_rows(node, 3)
     record = await node.ingest.read_contribution(receipt.contribution_id)
     assert retraction in (*node.archive.orphans, record.retraction)

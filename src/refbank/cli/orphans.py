@@ -122,7 +122,7 @@ def discard_orphans(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Delete orphans for good. Discarding a retraction leaves its vectors in the bank."""
+    """Delete orphans for good. That undoes no retraction or withdrawal."""
     with open_client(config) as client:
         batches = _select_batches(client, part_type, contribution_ids, is_restore=False)
         if batches and not yes:

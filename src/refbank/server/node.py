@@ -43,6 +43,7 @@ from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
 from refbank.server.ingest.head_witness import HeadWitness
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.orphaned_removals import OrphanedRemovals
 from refbank.server.ingest.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.ingest.rollbacks import Rollbacks
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
@@ -181,6 +182,7 @@ class Node:
         self._orphan_marker = OrphanMarker(
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
+        self._removals = OrphanedRemovals(self.coordinator, self.archives, self.create_ingest)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.catalog, self.archives, config.node_id)
@@ -302,6 +304,7 @@ class Node:
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self._orphan_marker.update_marker, 1.0),
+                run_periodically(self._removals.repeat_all_removals, 0.5),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),

@@ -86,6 +86,14 @@ def exclude_pending(entries: Iterable[Entry], tail: Tail) -> list[Entry]:
     return [entry for entry in entries if get_entry_key(entry) not in pending_keys]
 
 
+def find_absent_ids(entries: Sequence[Entry], history: History, tail: Tail) -> set[str]:
+    """Return the contribution IDs of `entries` that are in neither `history` nor `tail`."""
+    ids = list(map(get_contribution_id, entries))
+    indices = history.find_indices(ids).tolist()
+    absent_ids = {key for key, index in zip(ids, indices, strict=True) if index < 0}
+    return absent_ids.difference(map(get_contribution_id, tail.contributions))
+
+
 class EntryCopies:
     """The directory `entries/` of one part type. Every method blocks."""
 
@@ -100,10 +108,7 @@ class EntryCopies:
 
     def write_orphan_ids(self, orphans: Sequence[Entry], history: History, tail: Tail) -> None:
         """Record which contributions the ledger lacks, since a deletion removes that ledger."""
-        ids = list(map(get_contribution_id, orphans))
-        indices = history.find_indices(ids).tolist()
-        absent_ids = {key for key, index in zip(ids, indices, strict=True) if index < 0}
-        absent_ids.difference_update(map(get_contribution_id, tail.contributions))
+        absent_ids = find_absent_ids(orphans, history, tail)
         if absent_ids != self.read_orphan_ids():
             write_checked_file(self._orphan_ids_path, msgspec.json.encode(sorted(absent_ids)))
 

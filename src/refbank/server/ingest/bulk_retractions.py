@@ -12,7 +12,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ingest.ingest import Ingest
 
-_TRANSACTION_RETRACTION_COUNT = 45  # Each takes two of a transaction's 100 operations.
+TRANSACTION_RETRACTION_COUNT = 45  # Each takes two of a transaction's 100 operations.
 _REPLICATED_RETRACTION_COUNT = 1000
 
 logger = logging.getLogger(__name__)
@@ -47,8 +47,8 @@ async def retract_contributions(
     """Like `Ingest.retract_contribution` for each. After an error, some may be recorded."""
     records: dict[str, ContributionRecord | UnmatchedRetraction] = {}
     unreplicated: list[Retraction] = []
-    for start in range(0, len(retractions), _TRANSACTION_RETRACTION_COUNT):
-        batch = retractions[start : start + _TRANSACTION_RETRACTION_COUNT]
+    for start in range(0, len(retractions), TRANSACTION_RETRACTION_COUNT):
+        batch = retractions[start : start + TRANSACTION_RETRACTION_COUNT]
         records |= (appended := await _append_retractions(archive, ingest, batch))
         unreplicated += (
             r.retraction for r in appended.values() if r.retraction and not r.retracted_version

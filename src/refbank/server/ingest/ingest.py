@@ -411,7 +411,7 @@ class Ingest:
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
         return (await self._read_record(contribution_id))[0]
 
-    async def _record_unmatched(
+    async def record_unmatched(
         self, snapshot: TransactionResult, retraction: Retraction
     ) -> UnmatchedRetraction | None:
         """Return None if `snapshot` is outdated, since the contribution may have arrived."""
@@ -461,7 +461,7 @@ class Ingest:
             except _UnknownContributionError as error:
                 if not may_be_resent(error.snapshot.records, retraction.contribution_id):
                     raise
-                if unmatched := await self._record_unmatched(error.snapshot, retraction):
+                if unmatched := await self.record_unmatched(error.snapshot, retraction):
                     return unmatched
                 continue
             if record.retraction is not None:

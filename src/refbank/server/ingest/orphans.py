@@ -25,6 +25,7 @@ from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
 from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
@@ -315,7 +316,8 @@ class Orphans:
             retraction_key,
             keys.format_withdrawal_prefix(name, contribution_id),
         ]
-        checked_keys = [unmatched_key]
+        deferred_key = keys.format_deferred_withdrawals_key(name, contribution_id)
+        checked_keys = [unmatched_key, deferred_key]
         if item.contribution is not None:
             checked_keys.append(keys.format_quota_key(name, item.contribution.receipt.station_id))
         snapshot = await ingest.read_ledger([*tail_keys, *checked_keys, *sequence_keys])
@@ -336,6 +338,8 @@ class Orphans:
         recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
         withdrawals = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
         if record is None and item.contribution is not None:
+            deferred = decode_deferred_withdrawals(snapshot.records, name, contribution_id)
+            withdrawals += [w for w in deferred if w.withdrawal_id not in item.withdrawals]
             upload = await _read_upload(archive, item.contribution)
             withdrawals += await create_late_withdrawals(
                 archive.coordinator, snapshot, upload, withdrawals
@@ -356,7 +360,8 @@ class Orphans:
             for key in format_entry_keys(name, entry)
             if key not in snapshot.records
         }
-        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, *checked_keys]):
+        deletes = [deferred_key] * (record is None)
+        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, *checked_keys], deletes):
             return False
         await archive.replicate_entries(entries)
         fields = {

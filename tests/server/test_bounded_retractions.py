@@ -5,18 +5,20 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.protocol.ledger import Retraction
+from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Retraction, Withdrawal
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.search import ExactIndex
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
+from refbank.server.cluster.features import FeatureLevel
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.ingest.withdrawals import Withdrawals
-from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.tail import Tail, format_entry_keys
 from refbank.server.merging import decisions, publication
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.testing import LocalCluster
@@ -432,3 +434,47 @@ async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nod
     await node.publish_version()
     assert (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records == {}
     assert node.archive.store.history.get_table()["retracted_version"].tolist() == [3, 2, 0]
+
+
+@pytest.mark.parametrize(
+    ("earlier_level", "level", "is_split"),
+    [(1, 1, False), (1, None, False), (2, 1, False), (2, None, True), (2, 2, True)],
+)
+async def test_no_retraction_is_split_while_a_node_may_run_release_0_4(
+    nodes, monkeypatch, earlier_level, level, is_split
+):
+    """Such a node would list the parts as withdrawals. A `level` of None is a stopped node's."""
+    node, levels = nodes[0], {"0": 2, "1": 2, "2": earlier_level}
+    await retract_beyond_budget(node, monkeypatch, 0)
+    node.coordinator.announce_changes = AsyncMock()
+    node.get_state = lambda member: (
+        levels[member.node_id]
+        and SimpleNamespace(feature_level=levels[member.node_id], can_write=True)
+    )
+    await FeatureLevel(node.coordinator).record_level()
+    levels["2"] = level
+    monkeypatch.setattr(
+        publication.Publication, "_estimate_retractions", AsyncMock(return_value=[11, 11])
+    )
+    monkeypatch.setattr(
+        publication.Publication, "_run_cost_function", AsyncMock(return_value=([0], 10))
+    )
+    await node.publish_version()
+    assert list_retracted_versions(node) == [0, 0 if is_split else 2, 0]
+
+
+async def test_a_recovered_part_of_a_retraction_is_not_listed_as_a_withdrawal(nodes):
+    contribution_id = (await nodes[0].submit_rows(1)).contribution_id
+    part = Withdrawal(
+        contribution_id=contribution_id,
+        row_indices=(2,),
+        withdrawn_by=PARTIAL_RETRACTION_AUTHOR,
+        reason="r",
+        withdrawn_at=0.0,
+    )
+    (key,) = format_entry_keys("p", part)
+    await nodes[0].coordinator.transact(puts={key: msgspec.json.encode(part)})
+    assert (await nodes[0].ingest.read_contribution(contribution_id)).withdrawals == ()
+    await withdraw_row(nodes[0], contribution_id)  # The same row is another ledger entry.
+    (listed,) = (await nodes[0].ingest.read_contribution(contribution_id)).withdrawals
+    assert listed.withdrawal_id != part.withdrawal_id

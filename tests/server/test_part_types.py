@@ -145,6 +145,16 @@ async def test_lifecycle_waits_until_every_member_has_been_seen_upgraded(nodes):
         await feature_level.require_upgraded_members("delete")
 
 
+async def test_lifecycle_works_beside_nodes_of_release_0_4(nodes):
+    node = nodes[0]
+    node.coordinator.announce_changes = nodes[1].after_merge
+    node.get_state = lambda member: SimpleNamespace(
+        feature_level=FEATURE_LEVEL if member == node.member else 1
+    )
+    await FeatureLevel(node.coordinator).require_upgraded_members("delete")
+    assert node.catalog.feature_level == 1
+
+
 def test_outdated_node_does_not_call_a_later_id_deleted(nodes):
     part_type = msgspec.structs.replace(nodes[0].archive.part_type, part_type_id="p@2-0123abcd")
     check_part_type_id(part_type, "p@2-0123abcd")

@@ -114,7 +114,12 @@ class Withdrawal(msgspec.Struct, frozen=True, kw_only=True, tag="withdrawal"):
         """Every repetition has the same ID."""
         batch_id = self.approval.batch_id if self.approval else None
         content = msgspec.json.encode((self.contribution_id, batch_id, self.row_indices))
-        return blake3(content).hexdigest(16)
+        return blake3(content + b"/partial" if self.is_partial else content).hexdigest(16)
+
+    @property
+    def is_partial(self) -> bool:
+        """Whether a merger created it, as one version's part of a split removal."""
+        return self.withdrawn_by == PARTIAL_RETRACTION_AUTHOR
 
 
 class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):
@@ -186,7 +191,8 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
     ) -> ContributionRecord:
         """Return the record with entries of the tail, which it may already have."""
         known_ids = {item.withdrawal_id for item in self.withdrawals}
-        new = [item for item in withdrawals if item.withdrawal_id not in known_ids]
+        # A recovery returns the parts of a lost version's split removals to the tail.
+        new = [w for w in withdrawals if not w.is_partial and w.withdrawal_id not in known_ids]
         return msgspec.structs.replace(
             self,
             retraction=self.retraction or retraction,

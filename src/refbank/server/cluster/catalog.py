@@ -34,7 +34,9 @@ Position = tuple[int, int]  # (epoch, revision)
 
 CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
-FEATURE_LEVEL = 1  # 1: part types are resized, retired and deleted; rows are withdrawn
+LIFECYCLE_FEATURE_LEVEL = 1  # part types are resized, retired and deleted; rows are withdrawn
+SPLIT_REMOVAL_FEATURE_LEVEL = 2  # the parts of a split removal are not listed as withdrawals
+FEATURE_LEVEL = SPLIT_REMOVAL_FEATURE_LEVEL  # of this release
 
 logger = logging.getLogger(__name__)
 

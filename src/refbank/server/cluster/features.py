@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from refbank.errors import ConflictError
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import FEATURE_LEVEL
+from refbank.server.cluster.catalog import LIFECYCLE_FEATURE_LEVEL
 from refbank.server.cluster.coordinator import Coordinator
 
 
@@ -15,25 +15,32 @@ class FeatureLevel:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self._levels: dict[str, int] = {}  # the last one seen, by node ID
 
-    def _list_outdated_ids(self) -> list[str]:
-        outdated_ids = []
+    def _list_member_levels(self) -> dict[str, int]:
+        levels = {}
         for member in self._catalog.list_members():
             if (state := self._coordinator.peers.get_state(member)) is not None:
                 level = self._levels[member.node_id] = state.feature_level
             else:
                 level = max(self._levels.get(member.node_id, 0), self._catalog.feature_level)
-            outdated_ids += [member.node_id] * (level < FEATURE_LEVEL)
-        return outdated_ids
+            levels[member.node_id] = level
+        return levels
+
+    def _list_outdated_ids(self) -> list[str]:
+        levels = self._list_member_levels()
+        return [node_id for node_id, level in levels.items() if level < LIFECYCLE_FEATURE_LEVEL]
+
+    def compute_common_level(self) -> int:
+        return min(self._list_member_levels().values(), default=0)
 
     async def record_level(self) -> None:
-        """Raise the stored level once each member has been seen with this release."""
-        if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
+        """Raise the stored level to the one with which each member has been seen."""
+        if self._catalog.feature_level < self.compute_common_level():
             snapshot = await self._coordinator.transact(reads=[keys.CATALOG])
             self._catalog.apply_snapshot(snapshot.records)
-            if self._catalog.feature_level < FEATURE_LEVEL and not self._list_outdated_ids():
+            if self._catalog.feature_level < (level := self.compute_common_level()):
                 await self._coordinator.write_catalog(
                     {key: snapshot.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},
-                    {keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL},
+                    {keys.FEATURE_LEVEL: b"%d" % level},
                 )
 
     async def has_upgraded_members(self) -> bool:

@@ -33,8 +33,15 @@ from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
+from refbank.server.cluster.catalog import (
+    SPLIT_REMOVAL_FEATURE_LEVEL,
+    Head,
+    decode_first_version,
+    decode_head,
+    decode_part_type,
+)
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.features import FeatureLevel
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.tail import Tail, decode_priorities
 from refbank.server.merging import decisions
@@ -297,6 +304,11 @@ class Publication:
         costs: list[int] = await self._run_cost_function("estimate_retraction_costs", rows)
         return costs
 
+    def _may_split_removals(self) -> bool:
+        """A node of 0.4.0 lists a part as a withdrawal, which a station extends to its batches."""
+        level = FeatureLevel(self._services.coordinator).compute_common_level()
+        return level >= SPLIT_REMOVAL_FEATURE_LEVEL
+
     async def _split_retraction(
         self, retraction: Retraction, max_cost: int
     ) -> tuple[Withdrawal | None, int]:
@@ -425,7 +437,7 @@ class Publication:
             self._draft.vector_count,
             self._estimate_retractions,
             self._priorities,
-            self._split_retraction,
+            self._split_retraction if self._may_split_removals() else None,
         )
         return Tail(new.contributions, tuple(retractions), new.withdrawals + budget.parts)
 

@@ -22,7 +22,7 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A name that is created, deleted and reused after the last backup gets its first ID back | Open. The backup equals that of a cluster which only created it, whose stations must resend. The manual says to create it with its last ID, which refuses the deleted one's stations |
 | `review reject --retract-recent`, interrupted after its rejections, retracts nothing when repeated | Reproduced and fixed: it retracts first |
 | A retried `create_credential` lists two credentials | Read: nobody has the token of the first, since its response was lost |
-| A corrupt `backup-index` has no second copy | Read: both commands fail and name the file. A backup into a new directory replaces it |
+| A corrupt `backup-index` has no second copy | [Fixed](bug-backup-index-has-no-copy.md) |
 | A restore takes no lock on the backup | Read: a concurrent backup deletes only shards, which are recomputed, and blobs that it has packed. The restore can fail, and be repeated |
 | A reader gets the rows of a retracted contribution | Read: as `openapi.json` says. A reader can export the versions that had those rows |
 | Shards of failed backups stay until a run succeeds | Read: true, but the command fails loudly, and the previous backup stays usable |

@@ -1,4 +1,4 @@
-"""A backup directory: an index file and the blobs of each part type. No network access."""
+"""A backup directory: an index, its copy, and the blobs of each part type. No network access."""
 
 from __future__ import annotations
 
@@ -20,10 +20,16 @@ from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
-from refbank.system.files import lock_directory, read_checked_file, write_checked_file
+from refbank.system.files import (
+    lock_directory,
+    lock_directory_for_reading,
+    read_checked_file,
+    write_checked_file,
+)
 
 BACKUP_FORMAT_VERSION = 1
 INDEX_NAME = "backup-index"
+INDEX_COPY_NAME = "backup-index.copy"
 
 
 class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,22 +83,33 @@ def undelete_entries(
     return msgspec.structs.replace(index, entries=tuple(entries.values()), tombstones=tombstones)
 
 
-def lock_backup(directory: Path) -> AbstractContextManager[None]:
-    """Exclude a concurrent backup, which would delete this one's blobs as superseded."""
-    return lock_directory(directory, "backup", uses_file=True)  # Backups are often on NFS.
+def lock_backup(directory: Path, *, is_shared: bool = False) -> AbstractContextManager[None]:
+    """Exclude a concurrent backup, which deletes superseded blobs. Restores pass `is_shared`."""
+    owner = "backup or restore"
+    if is_shared:
+        return lock_directory_for_reading(directory, owner)
+    return lock_directory(directory, owner, uses_file=True)  # Backups are often on NFS.
+
+
+def has_backup_index(directory: Path) -> bool:
+    return any((directory / name).exists() for name in (INDEX_NAME, INDEX_COPY_NAME))
 
 
 def read_backup_index(directory: Path) -> BackupIndex:
-    content = read_checked_file(directory / INDEX_NAME)
-    if content is None:
-        raise InvalidInputError(
-            f"{directory / INDEX_NAME} is missing or corrupt; expected a complete backup"
-        )
-    return decode_record(content, BackupIndex, BACKUP_FORMAT_VERSION, "the backup")
+    """The copy is only a fallback, since releases before 0.5.0 do not update it."""
+    for name in (INDEX_NAME, INDEX_COPY_NAME):
+        if (content := read_checked_file(directory / name)) is not None:
+            return decode_record(content, BackupIndex, BACKUP_FORMAT_VERSION, "the backup")
+    raise InvalidInputError(
+        f"{directory / INDEX_NAME} is missing or corrupt, and so is {INDEX_COPY_NAME}; expected a "
+        "complete backup"
+    )
 
 
 def write_backup_index(directory: Path, index: BackupIndex) -> None:
-    write_checked_file(directory / INDEX_NAME, msgspec.json.encode(index))
+    """The copy is written first, so that an interruption cannot leave it outdated."""
+    for name in (INDEX_COPY_NAME, INDEX_NAME):
+        write_checked_file(directory / name, msgspec.json.encode(index))
 
 
 def get_backup_path(directory: Path, name: str, part_type_id: str) -> Path:

@@ -12,9 +12,11 @@ from typing import Annotated, NamedTuple
 import typer
 
 from refbank.banks.backup import (
+    INDEX_COPY_NAME,
     INDEX_NAME,
     BackupEntry,
     BackupIndex,
+    has_backup_index,
     iterate_permanent_blobs,
     list_entry_blobs,
     lock_backup,
@@ -32,7 +34,7 @@ from refbank.banks.packing import (
 )
 from refbank.cli.downloads import download_missing_blob
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import create_progress, print_json, print_table
+from refbank.cli.output import create_progress, format_time, print_json, print_table
 from refbank.client.sync_client import Client
 from refbank.errors import (
     ConflictError,
@@ -53,6 +55,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, decode_digests, encode_digests
+from refbank.system.files import read_checked_file
 
 BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
 
@@ -80,6 +83,18 @@ def has_version(client: Client, entry: BackupEntry) -> bool:
 def read_authority_digest(config: Path) -> str | None:
     path = read_config_file(config, ClientConfig).ca_certificate
     return None if path is None else compute_authority_digest(path)
+
+
+def read_index_with_warning(directory: Path) -> BackupIndex:
+    """Like `read_backup_index`, but report a fallback to the copy."""
+    index = read_backup_index(directory)
+    if read_checked_file(directory / INDEX_NAME) is None:
+        print(
+            f"warning: {directory / INDEX_NAME} is missing or corrupt; using {INDEX_COPY_NAME} of "
+            f"{format_time(index.created_at)}",
+            file=sys.stderr,
+        )
+    return index
 
 
 def print_index(index: BackupIndex, as_json: bool) -> None:
@@ -207,7 +222,7 @@ def _update_backup(
     verify: bool,
 ) -> BackupIndex:
     """Copy the cluster and replace the index. Fails if `tombstones` are no longer current."""
-    stored = read_backup_index(directory) if (directory / INDEX_NAME).exists() else None
+    stored = read_index_with_warning(directory) if has_backup_index(directory) else None
     identity = client.fetch_cluster_identity()
     if stored and stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
         raise ConflictError(

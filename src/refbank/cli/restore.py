@@ -18,6 +18,7 @@ from refbank.banks.backup import (
     BackupEntry,
     BackupIndex,
     list_entry_blobs,
+    lock_backup,
     open_backup_blobs,
     read_backup_index,
     undelete_entries,
@@ -31,6 +32,7 @@ from refbank.cli.backup import (
     has_version,
     print_index,
     read_authority_digest,
+    read_index_with_warning,
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time
@@ -253,9 +255,10 @@ def run_restore_command(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
-    stored_index = read_backup_index(directory)
-    index = undelete_entries(stored_index, undelete or (), skip or ())
-    with open_client(config) as client:
+    read_backup_index(directory)  # raises before a lock file is created in a mistyped directory
+    with lock_backup(directory, is_shared=True), open_client(config) as client:
+        stored_index = read_index_with_warning(directory)
+        index = undelete_entries(stored_index, undelete or (), skip or ())
         identity = client.fetch_cluster_identity()
         if index.cluster and index.cluster.cluster_id == identity.cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")

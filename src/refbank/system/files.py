@@ -87,25 +87,29 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def _acquire_lock(stack: contextlib.ExitStack, directory: Path, uses_file: bool) -> bool:
+def _acquire_lock(
+    stack: contextlib.ExitStack, directory: Path, uses_file: bool, is_shared: bool = False
+) -> bool:
     if fcntl is None:  # SQLite has the operating system's file locks on every platform.
         connection = sqlite3.connect(directory / LOCK_FILE_NAME, 0, check_same_thread=False)
         stack.callback(connection.close)
+        statement = "BEGIN; SELECT * FROM sqlite_master" if is_shared else "BEGIN EXCLUSIVE"
         try:
-            connection.executescript("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE")
+            connection.executescript(f"PRAGMA journal_mode = OFF; {statement}")
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
                 raise
             return False
         return True
     if uses_file:
-        descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+        access_mode = os.O_RDONLY if is_shared else os.O_WRONLY
+        descriptor = os.open(directory / LOCK_FILE_NAME, access_mode | os.O_CREAT, 0o600)
     else:
         descriptor = os.open(directory, os.O_RDONLY)
     _lock_descriptors.add(descriptor)
     stack.callback(_release_lock, descriptor, os.getpid())
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True
@@ -114,10 +118,9 @@ def _acquire_lock(stack: contextlib.ExitStack, directory: Path, uses_file: bool)
 def _release_lock(descriptor: int, process_id: int) -> None:
     if os.getpid() == process_id:
         _lock_descriptors.remove(descriptor)
-        try:
+        with contextlib.suppress(OSError):  # The file system may have no locks.
             fcntl.flock(descriptor, fcntl.LOCK_UN)  # A child that was just forked still shares it.
-        finally:
-            os.close(descriptor)
+        os.close(descriptor)
 
 
 def _close_inherited_locks() -> None:
@@ -139,6 +142,19 @@ def lock_directory(directory: Path, owner: str, *, uses_file: bool = False) -> I
     with contextlib.ExitStack() as stack:
         if not _acquire_lock(stack, directory, uses_file):
             raise ConflictError(f"another {owner} is using {directory}")
+        yield
+
+
+@contextlib.contextmanager
+def lock_directory_for_reading(directory: Path, owner: str) -> Iterator[None]:
+    """Hold a shared lock, which excludes `lock_directory` with `uses_file`.
+
+    No lock is held if none is available, as on a read-only medium that lacks the lock file.
+    """
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError, sqlite3.OperationalError):
+            if not _acquire_lock(stack, directory, uses_file=True, is_shared=True):
+                raise ConflictError(f"another {owner} is using {directory}")
         yield
 
 

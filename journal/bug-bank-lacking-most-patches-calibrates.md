@@ -66,7 +66,9 @@ The refusals of the small synthetic programs did not change.
 they detect most defects, such as one of a single tutorial plate.
 
 **Open.** The misses above: few calibration parts show less, and a small capacity blurs the gap. With
-`exclude_outliers=False`, one unusual good part can halve the detection on 250 `clustered` parts. A bank
-that covers nothing of features in up to about three dimensions is accepted, like a shifted line.
+`exclude_outliers=False`, one unusual good part can halve the detection on 250 `clustered` parts. That
+is the documented meaning of the option. With features of up to about three dimensions, a bank that covers
+nothing is refused only if it is over 8 spreads away. A limit of 4 also refused the explicit calibration
+that ends the threshold cap on a drifted line (`tests/station/test_threshold_cap.py`).
 
-**Tests.** `tests/station/test_young_bank.py`, with two expected failures.
+**Tests.** `tests/station/test_young_bank.py`, with three expected failures.

@@ -194,6 +194,17 @@ def test_a_bank_that_lacks_most_patches_is_refused_in_two_dimensions(line):
         station.calibrate_threshold(parts, 0.05)
 
 
+NEAR_BANK = pytest.mark.xfail(strict=True, reason="the distances resemble those of a drifted line")
+
+
+@pytest.mark.parametrize("offset", [5, pytest.param(2, marks=NEAR_BANK)])
+def test_a_bank_that_lacks_every_patch_is_refused_in_two_dimensions(line, offset):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(500, offset))
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(line.sample_parts(99))
+
+
 @pytest.mark.parametrize("noise", [0, 0.003])
 @pytest.mark.parametrize(("distinct_count", "background_count"), [(1, 0), (5, 0), (99, 80)])
 def test_repeated_parts_and_uniform_backgrounds_calibrate(

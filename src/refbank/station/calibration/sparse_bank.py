@@ -33,7 +33,8 @@ _MIN_SCORE_RATIO = 1.9
 # Of the distances to the third and the first peer, which is 1.9 in 2 dimensions, and 1.17 in 8.
 _MAX_NEIGHBOR_RATIO, _NEIGHBOR_RATIO_EXPONENT = 1.45, 5.5
 _MAX_OVERLAPPING_NEIGHBOR_RATIO = 1.125
-# In any dimension, most patches are uncovered if their median is far above a low quantile.
+# In any dimension, most patches are uncovered if their median distance is far above a low quantile,
+# or far above the spread.
 _COVERED_QUANTILE, _MIN_UNCOVERED_RATIO = 0.1, 8
 _MAX_BACKGROUND_DISTANCE = 0.1  # in median scores; nearer patches do not set the neighbor ratio
 
@@ -119,7 +120,7 @@ def is_bank_sparse(probes: Probes, is_bank_full: Callable[[], bool]) -> bool:
     min_excess = _MIN_EXCESS_PER_LOG * math.log(part_count) * probes.spread
     if score > max(_MIN_SCORE_RATIO * grown_score, grown_score + min_excess):
         covered, typical = np.quantile(current[:, 1], [_COVERED_QUANTILE, 0.5])
-        if typical > max(_MIN_UNCOVERED_RATIO * covered, min_distance):
+        if typical > max(_MIN_UNCOVERED_RATIO * min(covered, probes.spread), min_distance):
             return True
         is_explained = score <= neighbor_ratio**_NEIGHBOR_RATIO_EXPONENT * grown_score
         if neighbor_ratio < _MAX_NEIGHBOR_RATIO and not is_explained:

@@ -13,10 +13,15 @@ ledger was empty, the tombstone says so, and even a node that was down keeps all
 **Rejected.** Refusing the deletion, since the operator could not correct the part type. Comparing
 receipts with a creation time, since that compares clocks.
 
-**Open.** A node that is down from the recovery until after the deletion of a part type that is not
-empty cannot tell its orphans from that part type's data, and deletes both. So does release 0.4.0.
+**Incomplete at first.** A node that was down from the recovery until after the deletion of a part type
+that was not empty still erased them. The tombstone now has the epoch of the part type's creation, and
+each directory has the epoch in which it last read a ledger. An older directory holds only the lost part
+type's entries, and keeps them all.
 
-**Cost.** The optional field `Tombstone.was_empty`, the file `entries/orphan-ids`, and disk space for
+If the deleted part type survived the recovery, such a node erases its entries. That is what the operator
+asked for: they are contributions to the deleted part type. A node of release 0.4.0 always erases them.
+
+**Cost.** Two optional fields of `Tombstone`, the keys `catalog/creation-epochs/`, the file `entries/orphan-ids`, and disk space for
 one copy of the orphans' blobs before the deletion frees any.
 
-**Test.** `test_deleting_a_recreated_part_type_keeps_the_orphans`, with the open case as an xfail.
+**Test.** `test_deleting_a_recreated_part_type_keeps_the_orphans`.

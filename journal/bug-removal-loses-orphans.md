@@ -11,7 +11,12 @@ then vanished from `orphans list`.
 refused unless another node of its group reports each one. Refusing on the marker alone was rejected:
 a node whose disk was lost before a recovery keeps that marker, and must be removable.
 
-**Cost.** One search for orphans on a marked node, and on its group if it has any. A node that is down
-or cannot answer the search is removed as before.
+**Cost.** One search for orphans on a marked node, and on its group if it has any.
 
-**Test.** `test_returning_node_keeps_and_reports_what_the_cluster_lacks`.
+**A node that is down** was still removed without a message. The status now shows
+`orphans_unreachable` for it, and the removal and `orphans list` print that. A removal deletes no file, so
+it is not refused. The manual has a procedure that gives the removed node's `part-types` directory to a
+member, which then reports the orphans.
+
+**Test.** `test_returning_node_keeps_and_reports_what_the_cluster_lacks`,
+`test_orphans_of_a_node_that_was_removed_while_down_can_be_restored`.

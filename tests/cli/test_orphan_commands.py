@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from refbank.protocol.withdrawals import RowSelection
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
 
@@ -25,6 +26,16 @@ def cluster(cli):
         yield cluster
 
 
+def recover_from_first_node(cli, cluster):
+    """Erase the disk of node-1, and leave node-2 stopped."""
+    for index in (1, 2):
+        cluster.stop_node(index)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
+    for index in (0, 1):
+        cluster.start_node(index)
+
+
 @pytest.fixture
 def orphan_ids(cli, cluster, create_rows):
     """The contributions that a recovery has lost, and that only the stopped node-2 holds."""
@@ -39,12 +50,7 @@ def orphan_ids(cli, cluster, create_rows):
         )
         for seed in range(3)
     ]
-    for index in (1, 2):
-        cluster.stop_node(index)
-    shutil.rmtree(cluster.get_data_directory(1))
-    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
-    for index in (0, 1):
-        cluster.start_node(index)
+    recover_from_first_node(cli, cluster)
     return [receipt.contribution_id for receipt in receipts]
 
 
@@ -76,6 +82,46 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
     assert client.list_orphans() == []
 
 
+def test_a_returning_node_repeats_exactly_the_lost_removals(cli, cluster, create_rows):
+    client = cluster.create_client()
+
+    def publish_rows(seed):
+        rows = create_rows(10, seed)
+        receipt = client.submit_contribution("door", rows, station_id="s", sequence=seed, **UPLOAD)
+        return receipt.contribution_id, client.wait_until_published(receipt, **LIMIT)
+
+    def list_rows(seeds, start=0):
+        return {bytes(row) for seed in seeds for row in create_rows(10, seed)[start:]}
+
+    def export_rows(version=None):
+        return set(map(bytes, client.export_vectors("door", version, **LIMIT)))
+
+    client.create_part_type("door", 16, 1000, **LIMIT)
+    wait_until_listed(client, [])
+    cluster.stop_node(1)  # So node-0 is in the majority that stores the first two versions.
+    ids = [publish_rows(seed)[0] for seed in (0, 1)]
+    cluster.start_node(1)
+    wait_until_listed(client, [])
+    cluster.stop_node(0)
+    ids += [publish_rows(seed)[0] for seed in (2, 3)]
+    for retracted_id, withdrawn_id in (ids[:2], ids[2:]):
+        selection = RowSelection(contribution_id=withdrawn_id, row_indices=(0, 1, 2))
+        client.withdraw_rows("door", [selection], reason="defect", **LIMIT)
+        client.retract_contribution("door", retracted_id, reason="defect", **LIMIT)
+    recover_from_first_node(cli, cluster)
+    client = cluster.create_client()
+    assert export_rows(publish_rows(4)[1]) == list_rows([0, 1, 4])
+
+    cluster.start_node(2)
+    wait_until_listed(client, ids[2:])
+    wait_until(lambda: "deferred lost withdrawals" in cluster.get_log_path(2).read_text(), **LIMIT)
+    expected = list_rows([4]) | list_rows([1], 3)
+    assert export_rows(publish_rows(2)[1]) == expected
+    assert export_rows(publish_rows(3)[1]) == expected | list_rows([3], 3)
+    wait_until_listed(client, [])
+    cli.read_text("verify", "door")
+
+
 def lose_part_type(cli, cluster, rows):
     """Return the receipt of a lost part type's contribution, which the stopped node-2 holds."""
     client = cluster.create_client()
@@ -84,12 +130,7 @@ def lose_part_type(cli, cluster, rows):
     client.create_part_type("hood", 16, 1000, **LIMIT)
     receipt = client.submit_contribution("hood", rows, station_id="s", sequence=0, **UPLOAD)
     client.wait_until_published(receipt, **LIMIT)
-    for index in (1, 2):
-        cluster.stop_node(index)
-    shutil.rmtree(cluster.get_data_directory(1))
-    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
-    for index in (0, 1):
-        cluster.start_node(index)
+    recover_from_first_node(cli, cluster)
     return receipt
 
 
@@ -98,14 +139,7 @@ def lose_part_type(cli, cluster, rows):
     [
         (True, False),
         (False, True),
-        pytest.param(
-            True,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                reason="a node that never read the deleted ledger cannot identify its orphans",
-            ),
-        ),
+        (True, True),
     ],
 )
 def test_deleting_a_recreated_part_type_keeps_the_orphans(

@@ -108,6 +108,7 @@ def test_copy_stays_until_the_saved_catalog_has_its_version(
     store.history.path.touch()
     catalog = SimpleNamespace(
         heads={"a": SimpleNamespace(version=head_version)},
+        position=(0, 1),
         save_catalog=AsyncMock(side_effect=None if can_save else OSError("the disk is full")),
     )
     transact = AsyncMock(return_value=TransactionResult(True, 1, {}))

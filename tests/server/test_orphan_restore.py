@@ -1,8 +1,10 @@
 """Restoring an orphan when a peer or the metadata store fails."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,8 +12,11 @@ from refbank.errors import ConflictError, UnavailableError
 from refbank.protocol.ledger import Contribution, Receipt, Withdrawal
 from refbank.protocol.orphans import OrphanRequest
 from refbank.server.archive.archives import Archives
+from refbank.server.cluster import keys
 from refbank.server.ingest.orphans import Orphans, combine_entries
 from refbank.server.merging.publication import Publication
+from refbank.server.problems import list_unreachable_orphans
+from refbank.storage.metadata import Record
 
 CONTRIBUTION_ID = "0" * 32
 
@@ -96,3 +101,24 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
         np.unique(np.concatenate([item.row_indices for item in tail.withdrawals])),
         np.flatnonzero(np.arange(row_count) % 4 != 3),
     )
+
+
+async def test_a_node_that_needs_an_upgrade_is_reported_and_hides_no_other_orphans(nodes):
+    node, contribution = nodes[0], create_contribution("2" * 64, 5)
+    current = SimpleNamespace(can_write=True, admitted=True, members_revision=1)
+    old = SimpleNamespace(can_write=True, admitted=False, members_revision=-1)
+
+    async def call_peer(member, *_):
+        if member == nodes[2].member:
+            raise ConflictError("the ledger chunk has format_version=3")
+        return msgspec.json.encode({"p": [contribution]})
+
+    node.call_peer, node.coordinator.refresh_catalog = call_peer, AsyncMock()
+    node.get_state = lambda member: old if member == nodes[2].member else current
+    (orphan,) = await Orphans(node.coordinator, None, None).list_orphans()
+    assert orphan.node_ids == ("0", "1")
+    records = {keys.EPOCH: Record(b"5", 1)}
+    (problem,) = list_unreachable_orphans(nodes[2].member, old, records)
+    assert "upgrade it" in problem.message
+    assert not list(list_unreachable_orphans(node.member, current, records))
+    assert not list(list_unreachable_orphans(nodes[2].member, old, {}))  # No recovery has run.

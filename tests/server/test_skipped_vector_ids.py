@@ -1,8 +1,11 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
+import numpy as np
 import pytest
 
+from refbank.banks.draft_ledger import DraftLedger
 from refbank.server.cluster import keys
 from refbank.server.merging import publication
 
@@ -54,3 +57,19 @@ async def test_first_version_after_a_restore_skips_lost_vector_ids(nodes, monkey
     assert (await other.publish_version()).version == 1799373600000
     min_vector_id = plan.call_args.args[4]
     assert min_vector_id >= lost_manifest.next_vector_id, "lost vector IDs are reused"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the returning node cannot catch up"),
+    reason="release 0.4.0 reads only the ledger chunk formats 1 and 2, which allow no skipped IDs",
+)
+async def test_an_absent_node_of_release_0_4_can_read_the_recovered_ledger(nodes, monkeypatch):
+    node = nodes[0]
+    monkeypatch.setattr(publication, "plan_merge_tasks", plan := Mock(return_value=None))
+    await node.coordinator.transact(puts={keys.FIRST_VERSION: b"1799373600000"})
+    await node.submit_rows(1)
+    version = (await node.publish_version()).version
+    ledger = DraftLedger(node.archive.store, None, version, [], [], [], plan.call_args.args[4])
+    chunk = msgspec.json.decode(ledger.encode_chunk(np.empty(0, np.float32)))
+    assert chunk["format_version"] in (1, 2), "the returning node cannot catch up"

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import typer
 
+from refbank.cli.orphans import describe_unsearched_nodes
 from refbank.cli.output import create_progress
 from refbank.client.restore import open_restore_client
 from refbank.client.sync_client import Client
@@ -64,7 +65,9 @@ class MemberEditor:
         # This call also requires a quorum and an administrator's token.
         credentials = client.list_credentials()
         self._revoked_node_ids = {c.subject for c in credentials if c.role == "scorer"}
-        current = [node.member for node in client.get_status().nodes]
+        status = client.get_status()
+        self._unsearched_ids = set(describe_unsearched_nodes(status))
+        current = [node.member for node in status.nodes]
         cluster.update_members(current)
         # After a restore or a recovery, either list can have nodes that the other lacks.
         self.members = {m.node_id: m for m in (*cluster.read_description().members, *current)}
@@ -143,6 +146,13 @@ class MemberEditor:
         """Remove the node from the running cluster, and stop it if it runs from this directory."""
         if member and member.is_scoring_only and self.cluster.keys.get_state() == "rotating":
             run_coroutine(self._revoke_new_secret(node_id))
+        if node_id in self._unsearched_ids:
+            typer.echo(
+                f"Warning: {node_id} may have the only copy of acknowledged contributions and "
+                'retractions. Keep its data directory, and follow "Orphans of a removed node" in '
+                "docs/recovery.md.",
+                err=True,
+            )
         with create_progress() as progress:
             progress.add_task(f"Removing {node_id}", total=None)
             self._client.remove_member(

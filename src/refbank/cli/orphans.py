@@ -18,6 +18,7 @@ from refbank.cli.output import format_time, print_json, print_records
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.ledger import is_contribution_id
+from refbank.protocol.messages import ClusterStatus
 from refbank.protocol.orphans import Orphan
 from refbank.protocol.part_type_ids import get_part_type_name
 
@@ -58,11 +59,19 @@ def _is_in_ledger(client: Client, part_type: str, contribution_id: str) -> bool:
     return True
 
 
+def describe_unsearched_nodes(status: ClusterStatus) -> dict[str, str]:
+    """Return a message for each node that may hold unlisted orphans, by node ID."""
+    problems = (problem for problem in status.problems if problem.kind == "orphans_unreachable")
+    return {p.subject: f"{p.subject} cannot list its orphans: {p.message}" for p in problems}
+
+
 def _check_storage_nodes(client: Client, description: str) -> None:
     """Raise unless every storage node is live, since an absent one may hold the orphans."""
-    nodes = client.get_status().nodes
-    if absent_ids := [n.member.node_id for n in nodes if n.member.group and not n.live]:
+    status = client.get_status()
+    if absent_ids := [n.member.node_id for n in status.nodes if n.member.group and not n.live]:
         raise NotFoundError(f"{description} on the reachable nodes; start {', '.join(absent_ids)}")
+    if notes := describe_unsearched_nodes(status):
+        raise NotFoundError(f"{description} on the searched nodes. {'. '.join(notes.values())}")
 
 
 def _select_batches(
@@ -98,6 +107,8 @@ def list_orphans(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = Fa
     """List the acknowledged contributions and retractions that the ledger has lost."""
     with open_client(config) as client:
         _print_orphans(client.list_orphans(), as_json)
+        for note in describe_unsearched_nodes(client.get_status()).values():
+            typer.echo(f"note: {note}", err=True)
 
 
 @application.command("restore")

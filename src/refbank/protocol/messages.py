@@ -83,6 +83,7 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Credentials that were limited to the name reach no later part type of it. False before 0.5.0.
     ends_credentials: bool = False
     was_empty: bool = False  # It had no ledger entry, so each entry under its ID is an orphan.
+    creation_epoch: int = 0  # Entries from an earlier epoch are a lost part type's orphans.
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

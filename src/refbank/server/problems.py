@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from refbank.protocol.messages import ClusterStatus, NodeStatus, Problem
+from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, Problem
 from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import MAX_BACKLOG_AGE_SECONDS
+from refbank.server.cluster.orphan_markers import may_hold_orphans, may_need_upgrade
+from refbank.server.cluster.peers import NodeState
+from refbank.storage.metadata import Record
 
 
 def count_tolerated_failures(nodes: Sequence[NodeStatus]) -> int:
@@ -84,6 +87,20 @@ def list_late_publications(status: ClusterStatus, now: float) -> Iterator[Proble
                 f"{item.part_type.group}"
             )
             yield Problem("publication_late", item.part_type.name, message)
+
+
+def list_unreachable_orphans(
+    member: Member, state: NodeState | None, records: Mapping[str, Record]
+) -> Iterator[Problem]:
+    """`state` is None if `member` is down. `records` has EPOCH and ORPHAN_MARKERS."""
+    is_searched = state is not None and state.can_write and not may_need_upgrade(state)
+    if member.group and not is_searched and may_hold_orphans(records, member.node_id):
+        action = "upgrade it to 0.5.0" if state and state.can_write else "start it"
+        message = (
+            "its disk may have the only copy of contributions and retractions that the cluster "
+            f"has lost; {action}, or keep its data directory"
+        )
+        yield Problem("orphans_unreachable", member.node_id, message)
 
 
 def create_missing_report_problem(node_id: str) -> Problem:

@@ -29,6 +29,7 @@ from refbank.server.problems import (
     create_missing_report_problem,
     list_late_publications,
     list_problems,
+    list_unreachable_orphans,
 )
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
@@ -142,7 +143,7 @@ class Reporter:
         try:
             async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
                 result = await self._coordinator.transact(
-                    reads=[keys.CATALOG, keys.TAILS, keys.HELD_UPLOADS]
+                    reads=[keys.CATALOG, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS]
                 )
         except (UnavailableError, TimeoutError):
             return None
@@ -202,6 +203,9 @@ class Reporter:
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())
+        for member in reports:
+            state = self._peers.get_state(member)
+            reported += list_unreachable_orphans(member, state, records or {})
         return msgspec.structs.replace(status, problems=list_problems(status, reported))
 
     async def publish_demands(self) -> None:

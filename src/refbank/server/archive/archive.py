@@ -286,7 +286,7 @@ class Archive:
         """Update `orphans`, delete published copies, and copy and return the tail."""
         while True:
             # Each copy that exists before the tail is read had been committed by then.
-            discard_count = self._discard_count
+            discard_count, epoch = self._discard_count, self._catalog.position[0]
             entries = await asyncio.to_thread(self.copies.list_entries)
             tail = await self._read_tail()
             async with self._catch_up_lock:
@@ -295,7 +295,7 @@ class Archive:
                     await self._delete_published_copies(entries)
                     break
         await asyncio.to_thread(self.copies.write_entries, tail.list_entries())
-        await asyncio.to_thread(self.copies.mark_initialized)
+        await asyncio.to_thread(self.copies.mark_initialized, epoch)
         return tail
 
     async def _update_orphans(self, entries: Sequence[Entry], tail: Tail) -> None:

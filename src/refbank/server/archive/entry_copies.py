@@ -28,7 +28,6 @@ from refbank.system.files import (
     read_checked_file,
     sync_directory,
     write_checked_file,
-    write_file_atomically,
 )
 
 ENTRY_COPY_FORMAT_VERSION = 1
@@ -112,11 +111,15 @@ class EntryCopies:
         if absent_ids != self.read_orphan_ids():
             write_checked_file(self._orphan_ids_path, msgspec.json.encode(sorted(absent_ids)))
 
-    def mark_initialized(self) -> None:
+    def mark_initialized(self, epoch: int = 0) -> None:
         """Record that this disk has copied a whole tail, so that it lacks no entry it confirmed."""
-        if not self.marker_path.exists():
+        if self.read_epoch() != epoch:
             create_directory(self.directory)
-            write_file_atomically(self.marker_path, b"")
+            write_checked_file(self.marker_path, b"%d" % epoch)
+
+    def read_epoch(self) -> int | None:
+        """Return the epoch of the last copied tail: 0 if it is unknown, and None without one."""
+        return int(read_checked_file(self.marker_path) or 0) if self.marker_path.exists() else None
 
     def _get_path(self, entry: Entry) -> Path:
         kind, identifier = get_entry_key(entry)

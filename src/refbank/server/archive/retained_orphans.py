@@ -32,16 +32,18 @@ class RetainedOrphans:
 
     def _copy_orphans(self, tombstone: Tombstone) -> None:
         source = EntryCopies(self._source)
-        orphan_ids = source.read_orphan_ids()
-        if not orphan_ids and not tombstone.was_empty:
+        orphan_ids, epoch = source.read_orphan_ids(), source.read_epoch()
+        precedes_creation = epoch is not None and epoch < tombstone.creation_epoch
+        has_only_orphans = tombstone.was_empty or precedes_creation
+        if not orphan_ids and not has_only_orphans:
             return
         store = PartTypeStore(self._source)
-        if tombstone.was_empty and self._is_storage_node:  # Its history may list lost versions.
+        if has_only_orphans and self._is_storage_node:  # Its history may list lost versions.
             source.write_versions(store, 0)
         entries = [
             entry
             for entry in source.list_entries()
-            if tombstone.was_empty or get_contribution_id(entry) in orphan_ids
+            if has_only_orphans or get_contribution_id(entry) in orphan_ids
         ]
         if not entries:
             return

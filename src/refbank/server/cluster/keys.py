@@ -15,6 +15,7 @@ MEMBER_HISTORY = "catalog/member-history"  # the earlier revisions of MEMBERS; w
 REMOVED_MEMBERS = "catalog/removed-members"  # the last ones, which the voters notify
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
+CREATION_EPOCHS = "catalog/creation-epochs/"  # of the part types that were created after a recovery
 TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types
 FEATURE_LEVEL = "catalog/feature-level"  # that every member supports
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
@@ -45,7 +46,7 @@ SCREENING_STATES = "reviews/influences/"  # what screening remembers of a statio
 
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
-    named = (PART_TYPES, HEADS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
+    named = (PART_TYPES, HEADS, CREATION_EPOCHS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
     kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals", "radii")
     reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
     nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)

@@ -23,6 +23,7 @@ from refbank.protocol.part_type_ids import (
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
     Catalog,
+    decode_epoch,
     decode_head,
     decode_part_type,
     decode_tombstones,
@@ -109,10 +110,10 @@ async def create_part_type(
         identity = _select_identity(name, decode_tombstones(snapshot.records, name), restored_id)
         part_type = PartType(name=name, group=_choose_group(catalog), **resolved, **identity)
         checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
-        await coordinator.write_catalog(
-            {k: snapshot.get_revision(k) for k in checked_keys},
-            {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold},
-        )
+        puts = {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold}
+        if epoch := decode_epoch(snapshot.records):
+            puts[keys.CREATION_EPOCHS + name] = b"%d" % epoch
+        await coordinator.write_catalog({k: snapshot.get_revision(k) for k in checked_keys}, puts)
         snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
     catalog.apply_snapshot(snapshot.records)
     for parameter, value in parameters.items():
@@ -209,9 +210,9 @@ async def delete_part_type(
     parse_generation(validate_name(name, "part_type"), part_type_id)
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
     checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
-    pending_key = keys.PENDING + name
+    pending_key, epoch_key = keys.PENDING + name, keys.CREATION_EPOCHS + name
     while True:
-        snapshot = await coordinator.transact(reads=[*checked_keys, pending_key])
+        snapshot = await coordinator.transact(reads=[*checked_keys, pending_key, epoch_key])
         tombstones = decode_tombstones(snapshot.records, name)
         if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
             return tombstone
@@ -226,6 +227,7 @@ async def delete_part_type(
                 f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
                 "recover` first"
             )
+        epoch_record = snapshot.records.get(epoch_key)
         tombstone = Tombstone(
             name=name,
             part_type_id=part_type_id,
@@ -235,6 +237,7 @@ async def delete_part_type(
             deleted_by=deleted_by,
             ends_credentials=True,
             was_empty=head is None and pending_key not in snapshot.records,
+            creation_epoch=int(epoch_record.value) if epoch_record else 0,
         )
         conditions = {k: snapshot.get_revision(k) for k in checked_keys}
         if tombstone.was_empty:

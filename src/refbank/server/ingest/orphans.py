@@ -24,6 +24,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.orphan_markers import may_need_upgrade
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
 from refbank.server.ledger.ingest_decision import Upload
@@ -204,7 +205,7 @@ class Orphans:
     # The cluster
 
     async def _gather_orphans(self) -> list[OrphanEntries]:
-        """Ask every live storage node whose disk works."""
+        """Ask every live storage node whose disk works, and whose release can read the ledger."""
 
         async def request_orphans(member: Member) -> EntriesByPartType:
             body = await self._peers.call_peer(member, "GET", ORPHANS_PATH)
@@ -214,7 +215,10 @@ class Orphans:
         members = [
             member
             for member in self._catalog.list_members()
-            if member.group and (state := self._peers.get_state(member)) and state.can_write
+            if member.group
+            and (state := self._peers.get_state(member))
+            and state.can_write
+            and not may_need_upgrade(state)
         ]
         replies = await asyncio.gather(*map(request_orphans, members))
         return combine_entries({m.node_id: r for m, r in zip(members, replies, strict=True)})

@@ -51,6 +51,7 @@ from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
+from refbank.protocol.part_type_ids import infer_ends_credentials
 from refbank.protocol.withdrawals import RowSelection
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.cores import count_available_cores
@@ -120,7 +121,7 @@ async def _restore_entries(
         for credential in credentials:
             await restore.restore_credential(credential)
         for tombstone in tombstones:
-            await restore.restore_tombstone(tombstone)
+            await restore.restore_tombstone(infer_ends_credentials(tombstone))
         for entry in entries:
             part_type = entry.part_type
             await restore.restore_part_type(part_type, awaits_head=entry.digest is not None)

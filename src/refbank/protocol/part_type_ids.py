@@ -11,8 +11,10 @@ import re
 import secrets
 from collections.abc import Iterable
 
+import msgspec
+
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
-from refbank.protocol.messages import PartType, Tombstone
+from refbank.protocol.messages import Credential, PartType, Tombstone
 
 _SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-[0-9a-f]{8}")
 
@@ -40,6 +42,23 @@ def parse_generation(name: str, part_type_id: str) -> int:
 def compute_current_generation(tombstones: Iterable[Tombstone]) -> int:
     """`tombstones` are those of one name."""
     return 1 + max((parse_generation(t.name, t.part_type_id) for t in tombstones), default=0)
+
+
+def get_issued_generation(credential: Credential, name: str) -> int:
+    pairs = zip(credential.part_types or (), credential.generations, strict=False)
+    return dict(pairs).get(name, 1)
+
+
+def round_deletion_time(unix_seconds: float) -> float:
+    """A whole number of milliseconds identifies a deletion by release 0.5.0 or later."""
+    return round(unix_seconds, 3)
+
+
+def infer_ends_credentials(tombstone: Tombstone) -> Tombstone:
+    """The `backup` command of release 0.4.0 drops `ends_credentials`, but keeps `deleted_at`."""
+    if tombstone.deleted_at != round_deletion_time(tombstone.deleted_at):
+        return tombstone
+    return msgspec.structs.replace(tombstone, ends_credentials=True)
 
 
 def ends_access(tombstone: Tombstone, issued_generation: int, current: PartType | None) -> bool:

@@ -16,7 +16,12 @@ from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
-from refbank.protocol.part_type_ids import ends_access
+from refbank.protocol.part_type_ids import (
+    compute_current_generation,
+    ends_access,
+    get_issued_generation,
+    parse_generation,
+)
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.cluster.member_history import (
@@ -193,9 +198,16 @@ class Catalog:
         """Return the deletion that has ended the access of a credential limited to `name`."""
         if credential.part_types is None or not (tombstones := self._tombstones_by_name.get(name)):
             return None
-        generations = dict(zip(credential.part_types, credential.generations, strict=False))
-        generation, current = generations.get(name, 1), self.part_types.get(name)
+        generation, current = get_issued_generation(credential, name), self.part_types.get(name)
         return next((item for item in tombstones if ends_access(item, generation, current)), None)
+
+    def is_for_later_part_type(self, credential: Credential, name: str) -> bool:
+        """Return whether `credential` follows a deletion of `name` that this catalog lacks."""
+        if (generation := get_issued_generation(credential, name)) == 1:
+            return False
+        if (current := self.part_types.get(name)) is not None:
+            return generation > parse_generation(name, current.part_type_id)
+        return generation > compute_current_generation(self._tombstones_by_name.get(name, ()))
 
     def limit_credential(self, credential: Credential) -> Credential:
         """Return `credential` without the part types that were deleted after it was issued."""

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.layout_rules import check_new_name, choose_group
 from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
@@ -19,6 +20,7 @@ from refbank.protocol.part_type_ids import (
     compute_current_generation,
     create_part_type_id,
     parse_generation,
+    round_deletion_time,
 )
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
@@ -164,7 +166,10 @@ async def update_part_type(
 
 
 async def skip_lost_versions(coordinator: Coordinator, name: str, lost_version: int) -> None:
-    """Give the next version of an existing part type a number above `lost_version`."""
+    """Give the next version of an existing part type a number above `lost_version`.
+
+    The number is chosen as in a recovery, since the version's vector IDs are derived from it.
+    """
     key, head_key = keys.PART_TYPES + name, keys.HEADS + name
     while True:
         snapshot = await coordinator.transact(reads=[key, head_key])
@@ -172,11 +177,13 @@ async def skip_lost_versions(coordinator: Coordinator, name: str, lost_version: 
         part_type = decode_part_type(snapshot.records, name)
         if not part_type or (head.next_version if head else part_type.first_version) > lost_version:
             return
+        now = time.time()
+        next_version = compute_unused_version(lost_version, head.published_at if head else now, now)
         if head is None:
-            part_type = msgspec.structs.replace(part_type, first_version=lost_version + 1)
+            part_type = msgspec.structs.replace(part_type, first_version=next_version)
             puts = {key: msgspec.json.encode(part_type)}
         else:
-            head = msgspec.structs.replace(head, next_version=lost_version + 1)
+            head = msgspec.structs.replace(head, next_version=next_version)
             puts = {head_key: msgspec.json.encode(head)}
         # Without its lease, a merge that has chosen its number cannot commit.
         conditions = {k: snapshot.get_revision(k) for k in (key, head_key)}
@@ -233,7 +240,7 @@ async def delete_part_type(
             part_type_id=part_type_id,
             last_version=head.version if head else 0,
             next_version=head.next_version if head else part_type.first_version,
-            deleted_at=time.time(),
+            deleted_at=round_deletion_time(time.time()),
             deleted_by=deleted_by,
             ends_credentials=True,
             was_empty=head is None and pending_key not in snapshot.records,

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from refbank import Station
+from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -110,6 +111,14 @@ def line(cluster, tmp_path):
 def line_on_each_path(line, request):
     line.scoring = request.param
     return line
+
+
+@pytest.fixture
+def consecutive_batch_ids(monkeypatch):
+    """Each state directory issues the IDs 1, 2, 3, as in releases up to 0.4.0."""
+    monkeypatch.setattr(
+        ReferenceSet, "_allocate_batch_id", lambda self: self.read_last_batch_id() + 1
+    )
 
 
 @pytest.fixture

@@ -87,6 +87,7 @@ def test_a_value_that_cannot_be_decoded_is_not_stored(line):
         assert len(line.sync_station(station)) == 1
 
 
+@pytest.mark.usefixtures("consecutive_batch_ids")
 def test_format_4_opens_with_undecodable_values_and_lists_its_quarantined_copies(line):
     line.publish_vectors(line.sample_patches(300))
     defect, waiting = line.sample_patches(1, offset=3), line.sample_patches(5)
@@ -122,24 +123,31 @@ def test_a_repeated_approval_is_deduplicated_until_its_batch_is_withdrawn(line):
             station.add_approved_patches(part, part_id=part_id, deduplicate=True)
             for part_id in ("A-1", "A-1", "A-2")
         ]
-        assert (batch_ids, station.get_state().patch_count) == ([1, 1, 2], 40)
-        station.withdraw_batch(1)
-        assert station.add_approved_patches(part, part_id="A-1", deduplicate=True) == 3
+        first_id = batch_ids[0]
+        assert batch_ids == [first_id, first_id, first_id + 1]
+        assert station.get_state().patch_count == 40
+        station.withdraw_batch(first_id)
+        assert station.add_approved_patches(part, part_id="A-1", deduplicate=True) == first_id + 2
 
 
 def test_an_approval_after_an_administrators_withdrawal_is_a_new_batch(line):
     part = line.sample_patches(20)
     with line.open_station() as station:
-        assert station.add_approved_patches(part, deduplicate=True) == 1
+        batch_id = station.add_approved_patches(part, deduplicate=True)
         line.sync_station(station)
-        assert station.add_approved_patches(part, deduplicate=True) == 1
+        assert station.add_approved_patches(part, deduplicate=True) == batch_id
         line.client.withdraw_approval(line.part_type, 0, reason="a scratch")
-        line.wait_until(lambda: station.add_approved_patches(part, deduplicate=True) == 2)
-        assert station.add_approved_patches(part, deduplicate=True) == 2
+        line.wait_until(
+            lambda: station.add_approved_patches(part, deduplicate=True) == batch_id + 1
+        )
+        assert station.add_approved_patches(part, deduplicate=True) == batch_id + 1
         line.sync_station(station)
         state = station.get_state()
-        assert (state.withdrawn_batch_ids, state.incomplete_batch_ids) == ([1], [2])
-        assert station.add_approved_patches(part, deduplicate=True) == 3
+        assert (state.withdrawn_batch_ids, state.incomplete_batch_ids) == (
+            [batch_id],
+            [batch_id + 1],
+        )
+        assert station.add_approved_patches(part, deduplicate=True) == batch_id + 2
         line.sync_station(station)
     assert line.compute_distances(part).max() == 0
 

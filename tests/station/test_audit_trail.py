@@ -68,7 +68,7 @@ def test_command_names_the_contribution_that_let_a_part_pass(station, line, clus
     part = line.sample_patches(20)
     part[5, 4] = 0.5
     with line.open_station("careless") as careless:
-        careless.add_approved_patches(part[::-1], part_id="B-7")
+        batch_id = careless.add_approved_patches(part[::-1], part_id="B-7")
         (receipt,) = line.sync_station(careless)
     part[5, 5] += 0.001
     assert station.inspect_part(part, part_id="A-1042").outcome == "pass"
@@ -79,7 +79,7 @@ def test_command_names_the_contribution_that_let_a_part_pass(station, line, clus
     assert explanation["verdict"]["worst_patch_index"] == 5
     assert explanation["contribution"]["receipt"]["contribution_id"] == receipt.contribution_id
     origin = explanation["contribution"]["origin"]
-    assert (origin["batch_id"], origin["part_id"], origin["patch_index"]) == (1, "B-7", 14)
+    assert (origin["batch_id"], origin["part_id"], origin["patch_index"]) == (batch_id, "B-7", 14)
     text = run_explain(capsys, *online)[1]
     assert re.search("Row's part +B-7\n", text) and re.search("removed since +no\n", text)
     assert text.startswith("The part passed: its worst patch, at index 5") and "careless" in text

@@ -135,13 +135,14 @@ def test_withdrawal_of_a_variants_first_part_spares_its_later_parts(line):
 def test_rows_keep_their_origin_when_their_batch_is_evicted_before_the_upload(line):
     parts = [create_part(seed) for seed in range(5)]
     with line.open_station(disk_budget_bytes=SMALL_BUDGET_BYTES) as station:
+        batch_ids = []
         for index, part in enumerate(parts):
-            station.add_approved_patches(part, part_id=f"A-{index}")
+            batch_ids.append(station.add_approved_patches(part, part_id=f"A-{index}"))
             station.sync_contributions(timeout_seconds=0)
         assert station.get_state().patch_count < 5 * PATCH_COUNT
         line.settle_stations(station)
     origin = line.client.trace_vector(line.part_type, find_vector_id(line, parts[0][7])).origin
-    assert (origin.batch_id, origin.part_id, origin.patch_index) == (1, "A-0", 7)
+    assert (origin.batch_id, origin.part_id, origin.patch_index) == (batch_ids[0], "A-0", 7)
 
 
 def test_an_origin_without_a_time_matches_no_other_contribution(line):
@@ -164,6 +165,7 @@ def test_an_origin_without_a_time_matches_no_other_contribution(line):
 
 @pytest.mark.parametrize("has_origins", [True, False])
 @pytest.mark.parametrize("directory_name", ["old", "new"])
+@pytest.mark.usefixtures("consecutive_batch_ids")
 def test_another_disk_quarantines_only_the_batches_behind_a_retraction(
     line, monkeypatch, directory_name, has_origins
 ):
@@ -171,7 +173,7 @@ def test_another_disk_quarantines_only_the_batches_behind_a_retraction(
         monkeypatch.setattr(delivery, "create_origins", lambda *_: None)  # as in release 0.3.0
     defective, good = create_part(0), create_part(1)
     with line.open_station() as station:
-        station.add_approved_patches(defective)
+        batch_id = station.add_approved_patches(defective)
     save_disk(line)
     with line.open_station(upload_vectors_per_hour=16) as station:
         line.retract_contribution(*line.sync_station(station))
@@ -179,7 +181,7 @@ def test_another_disk_quarantines_only_the_batches_behind_a_retraction(
         station.add_approved_patches(good)
     with line.open_station(directory_name=directory_name) as station:
         line.settle_stations(station)
-        assert station.get_state().quarantined_batch_ids == [1] * (directory_name == "old")
+        assert station.get_state().quarantined_batch_ids == [batch_id] * (directory_name == "old")
     assert count_bank_rows(line, defective, good) == [0, PATCH_COUNT]
 
 
@@ -347,6 +349,7 @@ def approve_in_format_3(line, part):
         database.execute("PRAGMA user_version = 3")
 
 
+@pytest.mark.usefixtures("consecutive_batch_ids")
 def test_administrator_withdraws_all_uploads_of_a_batch_without_a_time(line):
     other, part = create_part(0), create_part(1)
     for patches in (other, part):
@@ -359,6 +362,7 @@ def test_administrator_withdraws_all_uploads_of_a_batch_without_a_time(line):
 
 
 @pytest.mark.parametrize("has_origins", [True, False])
+@pytest.mark.usefixtures("consecutive_batch_ids")
 def test_old_disk_withdraws_a_batch_without_a_time(line, monkeypatch, has_origins):
     if not has_origins:
         monkeypatch.setattr(delivery, "create_origins", lambda *_: None)  # as in release 0.3.0
@@ -522,7 +526,7 @@ def test_refused_withdrawal_delays_no_other(line, monkeypatch):
     parts, withdraw_rows = [create_part(0), create_part(1)], line.client.withdraw_rows
 
     def refuse_first_batch(*arguments, approval, **options):
-        if approval.batch_id == 1:
+        if approval.batch_id == batch_ids[0]:
             raise errors.InvalidInputError("too many rows")
         return withdraw_rows(*arguments, approval=approval, **options)
 

@@ -78,14 +78,15 @@ def test_a_bulk_retraction_quarantines_the_second_image_of_each_defect(line):
     line.publish_vectors(line.sample_patches(20))
     defects, receipts = np.concatenate([line.sample_patches(1, x) for x in (3, 9, 27)]), []
     with line.open_station() as station:
+        batch_ids = []
         for defect in defects:
-            station.add_approved_patches(defect[None])
+            batch_ids.append(station.add_approved_patches(defect[None]))
             receipts += line.sync_station(station)
         station.add_approved_patches(defects + 0.001)
         for receipt in receipts:
             line.retract_contribution(receipt)
         assert line.sync_station(station) == []
-        assert station.get_state().quarantined_batch_ids == [1, 2, 3]
+        assert station.get_state().quarantined_batch_ids == batch_ids
 
 
 def test_a_second_image_that_was_sent_before_the_retraction_is_suspect(line):

@@ -17,7 +17,7 @@ def station(cluster, line, far_patches):
     line.publish_vectors(line.sample_patches(2000))
     client = cluster.create_client(line.client.create_credential("station", "s1").token)
     with line.open_station(client=client, upload_vectors_per_hour=200) as station:
-        station.add_approved_patches(far_patches)
+        line.held_batch_id = station.add_approved_patches(far_patches)
         assert station.sync_contributions() == []
         yield station
 
@@ -32,17 +32,20 @@ def sync_without_approval(line, station):
 def test_later_summaries_are_held_too_and_approvals_yield_the_receipts(line, station):
     (held,) = line.client.list_held_contributions(line.part_type)
     assert sync_without_approval(line, station) == []
-    station.add_approved_patches(new_mode := line.sample_patches(1, offset=2))
+    later_id = station.add_approved_patches(new_mode := line.sample_patches(1, offset=2))
     assert sync_without_approval(line, station) == []
     _, later = line.client.list_held_contributions(line.part_type)
-    assert (held.batch_ids, later.batch_ids) == ((1,), (2,))
+    assert (held.batch_ids, later.batch_ids) == ((line.held_batch_id,), (later_id,))
     line.client.approve_contribution(line.part_type, later.contribution_id)
     (receipt,) = sync_without_approval(line, station)
     line.client.wait_until_published(receipt)
     assert (receipt.row_count, line.compute_distances(new_mode)) == (1, 0)
     state = station.get_state()
     (upload,) = state.held_uploads
-    assert (upload.contribution_id, upload.batch_ids) == (held.contribution_id, [1])
+    assert (upload.contribution_id, upload.batch_ids) == (
+        held.contribution_id,
+        [line.held_batch_id],
+    )
     assert (upload.reason, upload.is_stored) == (held.reason, True)
     assert (state.unsent_contribution_count, state.waiting_patch_count) == (0, 100)
 
@@ -67,7 +70,7 @@ def test_a_rejection_quarantines_the_batches_for_good(line, station):
     assert [receipt.row_count for receipt in sync_without_approval(line, station)] == [1]
     assert sync_without_approval(line, station) == []
     state = station.get_state()
-    assert (state.held_uploads, state.quarantined_batch_ids) == ([], [1])
+    assert (state.held_uploads, state.quarantined_batch_ids) == ([], [line.held_batch_id])
     assert (state.rejected_contribution_ids, state.waiting_patch_count) == (
         [held.contribution_id],
         0,

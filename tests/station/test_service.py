@@ -219,8 +219,8 @@ def test_refused_requests_change_nothing(service, line, encode_npy):
 def test_service_syncs_by_itself_and_keeps_its_state(service, line):
     patches = line.sample_patches(50)
     with service.run_process():
-        for _ in range(2):
-            assert service.call("/v1/approve", patches.tobytes(), shape="50,8") == {"batch_id": 1}
+        replies = [service.call("/v1/approve", patches.tobytes(), shape="50,8") for _ in range(2)]
+        assert replies[1] == {"batch_id": replies[0]["batch_id"]}
         token = service.token_path.read_text()
     with service.run_process("sync_interval_seconds = 1", "scoring = 'cluster'"):
         service.call("/v1/ready", timeout_seconds=120)

@@ -190,6 +190,7 @@ def test_administrator_also_withdraws_the_batch_from_a_held_upload(line):
     assert line.compute_distances(held, line.client.wait_until_published(receipt)).min() > 1
 
 
+@pytest.mark.usefixtures("consecutive_batch_ids")
 def test_administrator_starts_from_any_row(line, cluster, monkeypatch):
     monkeypatch.setattr(reference_set, "_SEGMENT_BYTES", 3 * 4 * line.DIMENSION)
     part, other = sample_defective_part(line), line.sample_patches(20, 5)
@@ -268,11 +269,15 @@ def test_invalid_withdrawals_change_nothing(line, cluster):
         withdraw_rows(client, (identifier, 0), ("unknown", 0))
     assert client.get_contribution(name, identifier).withdrawals == ()
     with line.open_station() as station:
-        station.add_approved_patches(line.sample_patches(1))
-        for batch_id in (0, 2):
+        valid_id = station.add_approved_patches(line.sample_patches(1))
+        for batch_id in (0, 1, valid_id - 1, valid_id + 1, 2**64):
             with pytest.raises(errors.NotFoundError, match=f"batch_id={batch_id}"):
                 station.withdraw_batch(batch_id)
-        for arguments in ({"batch_id": "1"}, {"batch_id": True}, {"batch_id": 1, "reason": ""}):
+        for arguments in (
+            {"batch_id": "1"},
+            {"batch_id": True},
+            {"batch_id": valid_id, "reason": ""},
+        ):
             with pytest.raises(errors.InvalidInputError):
                 station.withdraw_batch(**arguments)
         assert station.get_state().withdrawn_batch_ids == []

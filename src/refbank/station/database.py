@@ -94,6 +94,8 @@ UPDATE properties SET encoded = (
         document,
         '$.extractor_id', CASE json_type(document, '$.extractor_id')
             WHEN 'text' THEN json_extract(document, '$.extractor_id') END,
+        '$.last_consecutive_batch_id', (
+            SELECT ifnull(max(seq), 0) FROM sqlite_sequence WHERE name = 'batches'),
         '$.spent_at', ifnull(json_extract(document, '$.spent_at'), 0),
         '$.spent_vector_count', ifnull(json_extract(document, '$.spent_vector_count'), 0)
     ) AS BLOB) FROM (SELECT CAST(encoded AS TEXT) AS document));
@@ -132,6 +134,7 @@ class Properties(msgspec.Struct, kw_only=True):
     part_type_id: str | None = None  # None: the name, as in state of release 0.3.0
     is_part_type_unbound: bool = False  # no cluster has named the ID yet
     has_listed_incomplete_batches: bool = False  # from the patch states of format 4 and earlier
+    last_consecutive_batch_id: int = 0  # Formats up to 4 issued every ID from 1 to this one.
 
 
 def _encode_properties(properties: Properties) -> bytes:

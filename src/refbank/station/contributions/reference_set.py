@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import secrets
 import time
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
@@ -30,6 +31,8 @@ _COVERAGE_DTYPE = np.dtype(
 )
 _ORIGIN_DTYPE = np.dtype([("batch_id", "<i8"), ("patch_index", "<i8")])
 UNKNOWN_PATCH_INDEX = -1
+_MAX_BATCH_ID_GAP = 10**9
+_MIN_CLOCK_MILLISECONDS = 1_767_225_600_000  # A clock before 2026 has been reset.
 
 PatchOrigins = NDArray[np.void]
 
@@ -91,6 +94,30 @@ class ReferenceSet:
         statement = "SELECT total(seq) FROM sqlite_sequence WHERE name = 'batches'"
         return int(self._database.run_query(statement)[0][0])
 
+    def _allocate_batch_id(self) -> int:
+        """Return an increasing ID that a replaced PC or a later state of this disk has not issued.
+
+        The first after each opening is the Unix time in milliseconds, which advances faster than
+        approvals are stored. If the clock is reset or behind the last ID, the gap is random.
+        """
+        last_batch_id = self.read_last_batch_id()
+        if last_batch_id > self.last_batch_id_at_open:
+            return last_batch_id + 1
+        if (milliseconds := time.time_ns() // 10**6) > max(last_batch_id, _MIN_CLOCK_MILLISECONDS):
+            return milliseconds
+        return last_batch_id + 1 + secrets.randbelow(_MAX_BATCH_ID_GAP)
+
+    def list_issued_batch_ids(self, start: int, stop: int) -> list[int]:
+        """Return the IDs in `range(start, stop)` that this disk has issued, evicted or not."""
+        legacy_stop = self._database.read_properties().last_consecutive_batch_id + 1
+        statement = "SELECT batch_id FROM approvals WHERE batch_id >= ? AND batch_id < ?"
+        rows = self._database.run_query(statement, max(start, legacy_stop), stop)
+        return [*range(max(start, 1), min(stop, legacy_stop)), *(batch_id for (batch_id,) in rows)]
+
+    def has_issued(self, batch_id: int) -> bool:
+        is_in_range = 1 <= batch_id <= self.read_last_batch_id()
+        return is_in_range and bool(self.list_issued_batch_ids(batch_id, batch_id + 1))
+
     def add_batch(self, rows: NDArray[Any], part_id: str | None = None) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
         row_bytes = 4 * rows.shape[1]
@@ -110,7 +137,7 @@ class ReferenceSet:
                     "not yet summarized or sent; confirm or withdraw any unconfirmed batches, call "
                     "sync_contributions, then retry"
                 )
-            batch_id = self._database.insert_row("batches", None, False)
+            batch_id = self._database.insert_row("batches", self._allocate_batch_id(), False)
             for start in starts:
                 name = f"patches[{start}:]" if start else "patches"
                 vectors = convert_to_rows(rows[start : start + segment_size], name=name)
@@ -157,8 +184,11 @@ class ReferenceSet:
             raise InvalidInputError(
                 f"batch_id={batch_id!r:.80}; expected an integer from add_approved_patches"
             )
-        if not 1 <= batch_id <= self.read_last_batch_id():
-            raise NotFoundError(f"the station has approved no batch with batch_id={batch_id}")
+        if not self.has_issued(int(batch_id)):
+            raise NotFoundError(
+                f"the station has approved no batch with batch_id={batch_id} in this "
+                "state_directory; for a batch of another disk, use `refbank contributions withdraw`"
+            )
         return int(batch_id)
 
     def evict_segments(self, byte_count: int) -> bool:

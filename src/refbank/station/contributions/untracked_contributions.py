@@ -121,9 +121,9 @@ class ForeignContributions:
 
     def find_reviewed_batches(self, review: HeldContribution, last_batch_id: int) -> list[int]:
         """Return the batches up to `last_batch_id` that may be behind a held or rejected upload."""
-        batch_ids = set(review.batch_ids)
-        if len(batch_ids) == MAX_BATCH_ID_COUNT:  # The review omits the older ones.
-            batch_ids.update(range(1, min(batch_ids)))
+        batch_ids = set(filter(self._reference_set.has_issued, review.batch_ids))
+        if len(review.batch_ids) == MAX_BATCH_ID_COUNT:  # The review omits the older ones.
+            batch_ids.update(self._reference_set.list_issued_batch_ids(1, min(review.batch_ids)))
         start, end = review.approval_time_range or (0.0, review.held_at + _CLOCK_MARGIN_SECONDS)
         checksums = dict(zip(review.batch_ids, review.approval_checksums, strict=False))
         return [

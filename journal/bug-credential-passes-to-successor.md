@@ -17,3 +17,17 @@ types that do not exist yet. Revoking at the deletion, which stops a station's o
 A token that one of them issues after a deletion by 0.5.0 is refused, and must be issued again.
 
 **Test.** `test_a_credential_ends_with_its_deleted_part_type`.
+
+## After `restore --keep-credentials`
+
+An independent tester read two gaps in the code. tests/cli/test_restored_credentials.py reproduces both.
+
+**A token for a name's second part type reached the restored first.** Only a tombstone ended access, and
+the backup had none. A node now also refuses a generation above the name's current one. It asks a quorum
+first, since its catalog may lag. Listings still show that name's settings and status.
+
+**The `backup` command of 0.4.0 dropped `ends_credentials`,** so old tokens reached the successor again.
+A deletion's time is now a whole number of milliseconds, from which the restore sets the field. About
+1 in 4,000 deletions by 0.4.0 has such a time too; after a restore, tokens limited to that name are then
+refused, and must be issued again. Setting the field always would do that to every such deletion, and
+refusing the old command would stop scheduled backups.

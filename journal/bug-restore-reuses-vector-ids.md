@@ -27,5 +27,13 @@ script, which expects the lost ID to trace to its lost row; it now raises `NotFo
 row, and adds a second restore and a part type that the backup lacks. With the skip disabled, it
 fails (first new ID 50, lost ID 99). The script's control, which traces a backed-up ID, still passes.
 
+**The same fault after a fork.** A tester read that `skip_lost_versions` chose the lost version plus 1.
+That skipped no ID on a cluster that was never restored, and 4,096 for each version otherwise. It now
+chooses the number as a recovery does, so version numbers jump there too. A merger also read
+`first_version` from its own catalog, which can lag. tests/server/test_lost_versions.py shows it.
+
+**Large IDs.** Packing, a background compaction, a station's replica, exports and `verify` needed no change:
+tests/cli/test_large_vector_ids.py.
+
 **Open.** IDs are reused if a node of the storage group runs 0.4.0 at that version. That case of
 `test_first_version_after_a_restore_skips_lost_vector_ids` is an expected failure.

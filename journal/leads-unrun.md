@@ -30,7 +30,3 @@ Testers read these in the code.
 - `remove-node` may trust an old verification of the remaining node's blobs.
 - A recovery prefers a tail entry in SQLite to its checksummed copy, and a running node adopts a corrupt
   SQLite catalog.
-- A backup by the command of 0.4.0 drops `Tombstone.ends_credentials`.
-- A token for a name's second part type reaches the first after `restore --keep-credentials`.
-- `skip_lost_versions` derives vector IDs from the lost version, which is too low after a late clock.
-- No run has forced packing or a background compaction after vector IDs jumped.

@@ -9,8 +9,8 @@ import msgspec
 import pytest
 
 from refbank import Client
-from refbank.banks.backup import read_backup_index
-from refbank.cli import restore, secret
+from refbank.banks.backup import read_backup_index, write_backup_index
+from refbank.cli import secret
 from refbank.cli.output import format_time
 from refbank.errors import UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
@@ -165,7 +165,7 @@ def test_another_user_than_the_stations_imports_no_calibration(cli, monkeypatch)
     assert "runuser" in cli.read_error("station", "import-calibration", "saved.zip")
 
 
-def test_the_warning_after_an_undeletion_names_the_time_of_that_copy(cli, create_rows, monkeypatch):
+def test_the_warning_after_an_undeletion_names_the_time_of_that_copy(cli, create_rows):
     with LocalCluster("refbank-cluster", 1) as cluster:
         client = cluster.create_client()
         head = client.get_manifest("door", publish_rows(client, create_rows(10, 0)))
@@ -174,7 +174,7 @@ def test_the_warning_after_an_undeletion_names_the_time_of_that_copy(cli, create
         cli.read_text("backup", "backup")
     index = read_backup_index(Path("backup"))
     later_index = msgspec.structs.replace(index, created_at=index.created_at + 2)
-    monkeypatch.setattr(restore, "read_backup_index", lambda _: later_index)
+    write_backup_index(Path("backup"), later_index)
     with LocalCluster("restored", 1) as cluster:
         options = ("--undelete", "door", "-c", cluster.client_config_path)
         warning = cli.run_command("restore", "backup", *options).error_output

@@ -183,8 +183,10 @@ class Coordinator:
             await self.write_catalog({keys.MEMBERS: 0}, puts)
 
     def check_part_type_access(self, credential: Credential, name: str) -> None:
-        """Also refuse a credential that was issued for a deleted part type of that name."""
+        """Also refuse a credential that was issued for another part type of that name."""
         check_part_type_access(credential, name)
+        if self.catalog.is_for_later_part_type(credential, name):
+            raise UnavailableError(f"this node lacks the credential's part_type={name!r}")
         if tombstone := self.catalog.find_ending_tombstone(credential, name):
             if name not in self.catalog.part_types:
                 raise create_deletion_error(tombstone)
@@ -192,6 +194,18 @@ class Coordinator:
                 f"the credential of {credential.subject!r} was issued for the deleted part_type_id="
                 f"{tombstone.part_type_id!r}; issue another for the new part_type={name!r}"
             )
+
+    async def confirm_part_type_access(self, credential: Credential, name: str) -> None:
+        """Like `check_part_type_access`, but ask a quorum if this node's catalog may lag."""
+        if self.catalog.is_for_later_part_type(credential, name):
+            await self.refresh_catalog()
+            if self.catalog.is_for_later_part_type(credential, name):
+                raise NotFoundError(
+                    f"the credential of {credential.subject!r} was issued for a later part_type="
+                    f"{name!r}, which a restore or a recovery has lost; create that again with "
+                    "--part-type-id, or issue another credential"
+                )
+        self.check_part_type_access(credential, name)
 
     async def find_part_type(self, name: str) -> PartType:
         """Return a part type from the catalog. Only its absence needs a quorum."""

@@ -26,6 +26,7 @@ from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.packs import PackSummary
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
+from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.api import (
     administration,
@@ -167,6 +168,21 @@ OPERATIONS = {
         "Present a signed head. If a quorum lacks it, the part type waits for a recovery.",
         HeadCheck,
         SignedHead,
+    ),
+    "restore_withdrawal": Operation(
+        "Record a backup's withdrawal, also of a contribution that is not resent yet.",
+        withdrawals.WithdrawalRequest,
+        withdrawals.WithdrawalRequest,
+    ),
+    "get_signed_removals": Operation(
+        "Read a signed page of the published retractions and withdrawals.",
+        RemovalPage,
+        query=RemovalQuery,
+    ),
+    "check_signed_removals": Operation(
+        "Present a signed page. The cluster repeats the removals that it has lost.",
+        RemovalCheck,
+        SignedRemovals,
     ),
     "list_held_contributions": Operation(
         "List the uploads that await a review, oldest first.", list[reviews.HeldContribution]

@@ -23,6 +23,7 @@ STATION_CHANGES = {
         "contributions",
         "scores",
         "head-checks",
+        "removal-checks",
         "withdrawals",
         "contributions/{contribution_id}/retraction",
         "stations/{station_id}/cancellations",

@@ -154,6 +154,9 @@ def test_every_operation_answers_as_described(
     assert (
         call("check_signed_head", call("get_signed_head", **door), **door)["outcome"] == "present"
     )
+    version = admin_client.wait_until_retracted("door", contribution["contribution_id"], 300)
+    page = call("get_signed_removals", **door, after_version=0, max_version=version)
+    assert call("check_signed_removals", page["signed"], **door)["outcome"] == "present"
     call("get_status")
     for operation_id in ("restore_orphans", "discard_orphans"):
         assert call(operation_id, {"contribution_ids": ["none"]}, **door) == []
@@ -176,6 +179,7 @@ def test_every_operation_answers_as_described(
     assert call("list_deleted_part_types") == [call("restore_tombstone", tombstone)]
 
     call("begin_restore")
+    call("restore_withdrawal", {"reason": "test", "contributions": rows}, **door)
     call("retract_contribution", {"reason": "test"}, **door, contribution_id="0" * 32)
     assert len(call("list_unmatched_retractions", **door)) == 1
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])

@@ -109,7 +109,12 @@ async def test_its_credential_calls_only_reads_and_heartbeats(
     calls = {(endpoint.method, endpoint.path) for endpoint in endpoints}
     assert calls >= SCORER_CALLS and len(calls - SCORER_CALLS) > 50
     writes = {path for method, path in SCORER_CALLS if method != "GET"}
-    assert writes <= {"/internal/heartbeats", "/internal/station-reports", "/internal/head-checks"}
+    assert writes <= {
+        "/internal/heartbeats",
+        "/internal/station-reports",
+        "/internal/head-checks",
+        "/v1/part-types/{part_type}/removal-checks",
+    }
     url, headers = shared_cluster.endpoints[0], create_node_headers(shared_cluster, PLANT_INDEX, 0)
     await send_request(url, headers, "GET", "/internal/catalog")
     for method, path in calls - SCORER_CALLS:

@@ -7,10 +7,14 @@ import sqlite3
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
 from refbank import Client, errors
+from refbank.protocol.signatures import SigningKey
+from refbank.protocol.signed_removals import RemovalQuery, RemovalStatement, sign_removals
+from refbank.protocol.withdrawals import RowSelection
 from refbank.station.replica.source import ClientSource
 from refbank.testing import LocalCluster
 from refbank.testing.faults.identity_faults import reinstall_storage_nodes
@@ -29,14 +33,15 @@ class Clusters:
         self._cluster = self._stack.enter_context(LocalCluster(directory, 1))
         self._line.client = self._cluster.create_client()
 
-    def run_command(self, name, backup_name):
-        arguments = [name, self._line.directory / backup_name]
+    def run_command(self, name, backup_name, *arguments):
+        arguments = [name, self._line.directory / backup_name, *arguments]
         options = ["--config", self._cluster.client_config_path]
         subprocess.run([sys.executable, "-m", "refbank", *arguments, *options], check=True)
 
-    def restore_backup(self, backup_name):
+    def restore_backup(self, backup_name, has_old_disk=False):
+        options = ["--old-data-directory", self._cluster.get_data_directory(0)] * has_old_disk
         self.start_cluster()
-        self.run_command("restore", backup_name)
+        self.run_command("restore", backup_name, *options)
 
     def open_station(self, station_id="s1", **options):
         token = self._line.client.create_credential("station", station_id, may_replicate=True).token
@@ -166,8 +171,120 @@ def test_an_old_disk_keeps_a_retraction_that_it_has_only_seen(clientless_line, c
     assert clusters.sync_station(directory_name="old") == []
 
 
+def withdraw_rows(line, receipt, row_indices):
+    rows = RowSelection(contribution_id=receipt.contribution_id, row_indices=tuple(row_indices))
+    line.client.withdraw_rows(line.part_type, [rows], reason="a defect")
+    line.client.wait_until_retracted(line.part_type, receipt.contribution_id, 300)
+
+
+def import_vectors(line, vectors, sequence=1):
+    receipt = line.client.submit_contribution(
+        line.part_type, vectors, station_id="import", sequence=sequence, skip_review=True
+    )
+    line.client.wait_until_published(receipt, 300)
+    return receipt
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_a_station_repeats_the_lost_retraction_of_an_import(clientless_line, clusters, scoring):
+    line, part = clientless_line, clientless_line.export_bank()[:20]
+    part[0, :2] += 0.5 + (part[0, :2] < 0.7)
+    receipt = import_vectors(line, part[:1])
+    clusters.run_command("backup", "backup")
+    with clusters.open_station(scoring=scoring) as station:
+        station.wait_until_ready()
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert station.inspect_part(part).outcome == "pass"
+        line.retract_contribution(receipt)
+        line.wait_until(lambda: list(line.directory.glob("s1/signed-removals-1/state")))
+    clusters.restore_backup("backup")
+    with clusters.open_station(scoring=scoring) as station:
+        outcomes = set()
+        line.wait_until(
+            lambda: outcomes.add(station.inspect_part(part).outcome) or {"pass", "fail"} & outcomes
+        )
+        assert "pass" not in outcomes
+        line.wait_until(lambda: station.inspect_part(line.sample_patches(20)).outcome == "pass")
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True])
+def test_any_surviving_copy_repeats_lost_removals(clientless_line, clusters, has_old_disk):
+    line = clientless_line
+    defects = np.concatenate([line.sample_patches(1, offset) for offset in (4, 8, 12, 16)])
+    healthy = line.sample_patches(1, offset=-4)
+    retracted = import_vectors(line, defects[:1])
+    large = import_vectors(line, np.concatenate([line.sample_patches(9999), defects[1:2]]), 2)
+    clusters.run_command("backup", "backup")
+    (resent,) = clusters.sync_station("s1", defects[2:3])
+    (partial,) = clusters.sync_station("s2", np.concatenate([defects[3:], healthy]))
+    vector_id = line.client.score_patches(line.part_type, defects[3:]).vector_ids[0]
+    record = line.client.get_contribution(line.part_type, partial.contribution_id)
+    withdraw_rows(line, partial, [int(vector_id) - record.first_vector_id])
+    withdraw_rows(line, large, range(1, 10_000))  # It spans several pages.
+    line.retract_contribution(retracted)
+    version = line.retract_contribution(resent)
+    if not has_old_disk:
+        with clusters.open_station("witness") as station:
+            log = station._components._heads._removals
+            line.wait_until(lambda: log._state.after_version == version)
+
+    clusters.restore_backup("backup", has_old_disk)
+    with clusters.open_station("witness") as station:
+        line.sync_station(station)
+        line.wait_until(lambda: not station._components._heads._awaits_removals())
+    for station_id in ("s1", "s2"):
+        clusters.sync_station(station_id)
+    assert line.compute_distances(defects).min() > 2
+    assert line.compute_distances(healthy) == 0
+    record = line.client.get_contribution(line.part_type, large.contribution_id)
+    assert record.list_withdrawn_rows() == list(range(1, 10_000))
+
+
+def test_unsigned_removals_and_those_of_another_part_type_are_ignored(clientless_line, clusters):
+    line = clientless_line
+    client, defect = line.client, line.sample_patches(1, offset=3)
+    retracted, kept = import_vectors(line, -defect), import_vectors(line, defect, 2)
+    query = RemovalQuery(after_version=0, max_version=line.retract_contribution(retracted))
+    signed = client.get_signed_removals(line.part_type, query).signed
+    text = signed.statement.replace(retracted.contribution_id, kept.contribution_id)
+    statement = msgspec.json.decode(text, type=RemovalStatement)
+    invalid = sign_removals(SigningKey("other"), msgspec.structs.replace(statement, version=99))
+    for item in (invalid, msgspec.structs.replace(invalid, signature=signed.signature)):
+        assert client.check_signed_removals(line.part_type, item).outcome == "ignored"
+    assert client.get_contribution(line.part_type, kept.contribution_id).retraction is None
+    client.create_part_type(other := f"{line.part_type}-2", line.DIMENSION)
+    assert client.check_signed_removals(other, signed).outcome == "ignored"
+
+
+def test_a_plant_node_repeats_a_lost_retraction(clientless_line, tmp_path):
+    def run_command(*arguments):
+        options = [tmp_path / "backup", "--config", cluster.client_config_path]
+        subprocess.run([sys.executable, "-m", "refbank", *arguments, *options], check=True)
+
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    with LocalCluster(tmp_path / "cluster", 1, scoring_node_count=1) as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(20))
+        receipt = import_vectors(line, defect)
+        run_command("backup")
+        line.retract_contribution(receipt)
+        line.wait_until(lambda: list(cluster.get_data_directory(1).glob("signed-*/*/state")))
+        cluster.kill_node(1)
+        reinstall_storage_nodes(cluster, [0])
+        cluster.start_node(0)
+        cluster.wait_until_ready([0])
+        run_command("restore", "--keep-credentials")
+        with Client(cluster.endpoints[:1], cluster.admin_token) as line.client:
+            assert line.compute_distances(defect) == 0
+            cluster.start_node(1)
+            line.wait_until(lambda: line.compute_distances(defect)[0] > 2)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the retraction existed only in the lost cluster"
+    strict=True,
+    raises=AssertionError,
+    reason="no station, scoring-only node or old disk has a copy of the retraction",
 )
 def test_a_retraction_that_no_station_has_seen_survives_a_restore(clientless_line, clusters):
     line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)

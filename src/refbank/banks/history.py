@@ -125,6 +125,7 @@ class History:
         self.vector_count = 0
         self._withdrawal_versions: dict[str, int] = {}  # by withdrawal ID
         self._withdrawing_versions: dict[int, list[int]] = {}  # by first vector ID
+        self._removal_versions: list[int] = []  # ascending
         self.retracted_version = 0  # the newest version that applies a retraction or a withdrawal
 
     # The log
@@ -174,6 +175,8 @@ class History:
         digests = bytes.fromhex(item.manifest + item.ledger + item.row_changes)
         self._versions.append_rows(item.version.to_bytes(8, "little") + digests)
         self._head = (item.version, item.manifest)
+        if self.retracted_version == item.version:
+            self._removal_versions.append(item.version)
 
     def discard_versions(self) -> None:
         """Empty the index, after a disaster recovery has dropped the end of the chain."""
@@ -233,6 +236,32 @@ class History:
         self, after_version: int = 0, max_version: int | None = None
     ) -> list[VersionDigests]:
         return _decode_versions(self._select_versions(after_version, max_version))
+
+    def list_removal_versions(self, after_version: int, max_version: int) -> list[int]:
+        """Return the versions that apply a retraction or a withdrawal, in ascending order."""
+        with self._lock:
+            versions = self._removal_versions
+            return versions[
+                bisect.bisect(versions, after_version) : bisect.bisect(versions, max_version)
+            ]
+
+    def read_removals(self, version: int) -> list[Retraction | Withdrawal]:
+        """Return what `version` applies. A part of a split retraction counts as all of it."""
+        chunk = self._read_version_chunk(version)
+        return [
+            *chunk.retractions,
+            *(
+                Retraction(
+                    contribution_id=item.contribution_id,
+                    retracted_by=item.withdrawn_by,
+                    reason=item.reason,
+                    retracted_at=item.withdrawn_at,
+                )
+                if item.withdrawn_by == PARTIAL_RETRACTION_AUTHOR
+                else item
+                for item in chunk.withdrawals
+            ),
+        ]
 
     def get_head(self) -> tuple[int, str] | None:
         return self._head

@@ -39,6 +39,7 @@ from refbank.cli.output import create_progress, format_time
 from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
+from refbank.deployment.old_removals import add_old_removals
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import (
@@ -52,7 +53,7 @@ from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
 from refbank.protocol.part_type_ids import infer_ends_credentials
-from refbank.protocol.withdrawals import RowSelection
+from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.cores import count_available_cores
 
@@ -135,7 +136,20 @@ async def _restore_entries(
                 await restore.restore_head(part_type.name, entry.digest)
 
 
-def _repeat_removals(client: Client, entry: BackupEntry) -> None:
+async def _defer_withdrawal(config: ClientConfig, name: str, message: WithdrawalRequest) -> None:
+    async with open_restore_client(config) as restore:
+        try:
+            await restore.restore_withdrawal(name, message)
+        except NotFoundError:  # from a node of release 0.4.0
+            print(
+                "warning: the backup lacks contribution_id="
+                f"{message.contributions[0].contribution_id} of part_type={name!r}; if it is "
+                f"resent, repeat its withdrawal: {message.reason!r}",
+                file=sys.stderr,
+            )
+
+
+def _repeat_removals(client: Client, config: ClientConfig, entry: BackupEntry) -> None:
     """Record the removals that the restored version lacks, and wait until they are applied."""
     name, removed_ids = entry.part_type.name, list[str]()
     for item in entry.pending_removals.withdrawals:
@@ -144,11 +158,10 @@ def _repeat_removals(client: Client, entry: BackupEntry) -> None:
             result = client.withdraw_rows(name, [rows], reason=item.reason, approval=item.approval)
             removed_ids += result.contribution_ids
         except NotFoundError:
-            print(
-                f"warning: the backup lacks contribution_id={item.contribution_id} of part_type="
-                f"{name!r}; if it is resent, repeat its withdrawal: {item.reason!r}",
-                file=sys.stderr,
+            message = WithdrawalRequest(
+                reason=item.reason, contributions=(rows,), approval=item.approval
             )
+            run_coroutine(_defer_withdrawal(config, name, message))
     retractions = (*entry.unmatched_retractions, *entry.pending_removals.retractions)
     for reason, group in itertools.groupby(retractions, lambda retraction: retraction.reason):
         records = client.retract_contributions(
@@ -252,6 +265,10 @@ def run_restore_command(
     skip: Annotated[
         list[str] | None, typer.Option(help="Name of a part type to leave out. Repeatable.")
     ] = None,
+    old_data_directory: Annotated[
+        list[Path] | None,
+        typer.Option(help="A surviving storage node's data, whose removals are kept. Repeatable."),
+    ] = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -260,6 +277,9 @@ def run_restore_command(
     with lock_backup(directory, is_shared=True), open_client(config) as client:
         stored_index = read_index_with_warning(directory)
         index = undelete_entries(stored_index, undelete or (), skip or ())
+        undeleted_entries = [e for e in index.entries if e not in stored_index.entries]
+        for path in old_data_directory or ():
+            index = add_old_removals(index, path)
         identity = client.fetch_cluster_identity()
         if index.cluster and index.cluster.cluster_id == identity.cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")
@@ -294,15 +314,15 @@ def run_restore_command(
                 )
             )
         for entry in index.entries:  # No station resends before the next step.
-            _repeat_removals(client, entry)
+            _repeat_removals(client, settings, entry)
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
-    undeleted = _read_heads(directory, [e for e in index.entries if e not in stored_index.entries])
+    undeleted = _read_heads(directory, undeleted_entries)
     copied_at = min([index.created_at, *(head.created_at for head in undeleted)])
     print(
-        f"warning: the backup lacks the retractions after {format_time(copied_at)}. Each "
-        "station repeats those that it had seen; repeat any others now, also of contributions "
-        "that have not been resent yet.",
+        f"warning: the backup lacks the retractions after {format_time(copied_at)}. Those "
+        "that a station, a scoring-only node or --old-data-directory has are repeated; repeat any "
+        "others now, also of contributions that have not been resent yet.",
         file=sys.stderr,
     )

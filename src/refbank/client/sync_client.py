@@ -190,6 +190,8 @@ class Client:
     export_retracted_vectors = _make_blocking(AsyncClient.export_retracted_vectors)
     get_signed_head = _make_blocking(AsyncClient.get_signed_head)
     check_signed_head = _make_blocking(AsyncClient.check_signed_head)
+    get_signed_removals = _make_blocking(AsyncClient.get_signed_removals)
+    check_signed_removals = _make_blocking(AsyncClient.check_signed_removals)
     list_unmatched_retractions = _make_blocking(AsyncClient.list_unmatched_retractions)
     get_pending_removals = _make_blocking(AsyncClient.get_pending_removals)
     find_approval = _make_blocking(AsyncClient.find_approval)

@@ -9,7 +9,9 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 # Signed with each message, so that a signature for one purpose is invalid for every other.
-Purpose = Literal["token", "audience", "head", "catalog", "lineage", "receipt", "confirmation"]
+Purpose = Literal[
+    "token", "audience", "head", "catalog", "lineage", "receipt", "confirmation", "removals"
+]
 
 
 def _add_purpose(purpose: Purpose, message: bytes) -> bytes:

@@ -45,6 +45,7 @@ from refbank.server.ingest.head_witness import HeadWitness
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ingest.orphaned_removals import OrphanedRemovals
 from refbank.server.ingest.orphans import SEARCH_INTERVAL_SECONDS, Orphans
+from refbank.server.ingest.removal_witness import RemovalWitness
 from refbank.server.ingest.rollbacks import Rollbacks
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.membership.rejoin import Rejoin
@@ -317,6 +318,9 @@ class Node:
         else:
             witness = HeadWitness(self.catalog, peers)
             loops.append(run_periodically(witness.present_heads, 1.0, changed))
+        if self.config.member.is_scoring_only:
+            removals = RemovalWitness(self.catalog, peers, self.config.data_directory)
+            loops.append(run_periodically(removals.update_logs, 2.0))
 
         async def run_loops() -> None:
             async with asyncio.TaskGroup() as group:

@@ -1,7 +1,7 @@
 """What a station keeps of the versions that it adopts, in case the cluster loses them.
 
-It keeps the cluster's signed head, which proves a rollback, and the retractions of its own
-contributions, which it repeats after a restore or a recovery.
+It keeps the cluster's signed head, which proves a rollback, the retractions of its own
+contributions, and all stations' signed removals. It repeats both after a restore or a recovery.
 """
 
 from __future__ import annotations
@@ -16,9 +16,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
+from refbank.replication.removal_log import REMOVALS_DIRECTORY_NAME, RemovalLog
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
@@ -68,6 +69,8 @@ class HeadTracker:
         self._client, self._part_type = client, part_type
         self._binding = binding
         self.retractions = RetractionLog(directory, client, part_type, station_id)
+        self._removals = RemovalLog(directory / REMOVALS_DIRECTORY_NAME)
+        self._can_check_removals = True
         self._path = directory / "signed-heads"
         # The newest is last. The others stay until the cluster has shown that it has them.
         self._heads = read_state_file(self._path, list[SignedHead]) or []
@@ -128,19 +131,22 @@ class HeadTracker:
         """Return whether a restore may have lost removals that no version has applied again."""
         if math.isinf(self._removal_version):
             return True
-        cluster_id = get_cluster_id(self._binding.identity)
-        return bool(self.retractions.digests or self.retractions.withdrawals) and any(
+        cluster_id, own = get_cluster_id(self._binding.identity), self.retractions
+        is_unchecked = bool(own.digests or own.withdrawals or self._removals.has_pages) and any(
             get_cluster_id(read_statement(head).cluster) not in (None, cluster_id)
             for head in self._heads
         )
+        return is_unchecked or (self._removals.needs_check and self._can_check_removals)
 
     def describe_divergence(self, version: int, digest: str) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
-        if self._awaits_removals() or version < self._removal_version:
+        if self._awaits_removals() or version < max(
+            self._removal_version, self._removals.removal_version
+        ):
             return (
-                f"after a restore or a recovery, version={version} may hold retracted rows of this "
-                "station; parts pass again once a version has applied those retractions"
+                f"after a restore or a recovery, version={version} may hold retracted rows; "
+                "parts pass again once a version has applied those retractions"
             )
         if (lost := self._lost) is None or version < lost[0].version or digest == lost[0].digest:
             return None
@@ -192,11 +198,41 @@ class HeadTracker:
                 self._record_head(version, previous_digest, timeout_seconds)
                 with contextlib.suppress(NotFoundError):  # from a node of release 0.3.0
                     self._check_heads(timeout_seconds)
+                self._present_removals(timeout_seconds)
             except Exception:
                 self._needs_check = True  # Snapshots are restored during an outage.
                 raise
             finally:
                 self._release_version(version)
+            self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
+
+    def _present_removals(self, timeout_seconds: float) -> None:
+        try:
+            while signed := self._removals.read_unchecked_page():
+                self._removals.record_check(
+                    self._client.check_signed_removals(
+                        self._part_type, signed, timeout_seconds=timeout_seconds
+                    )
+                )
+                self._can_check_removals = True
+        except NotFoundError:  # The part type is lost, or the node is of release 0.4.0.
+            self._can_check_removals = False
+
+    def _download_removals(self, timeout_seconds: float) -> None:
+        """Store one page, and request another update if more follow."""
+        head = read_statement(self._heads[-1]) if self._heads else None
+        if head is None or (query := self._removals.create_query(head)) is None:
+            return
+        try:
+            page = self._client.get_signed_removals(
+                self._part_type, query, timeout_seconds=timeout_seconds
+            )
+            if self._removals.append_page(head, page) and self._removals.create_query(head):
+                with self._changed:
+                    self._is_requested |= not self._is_stopping
+                    self._changed.notify_all()
+        except (RefbankError, OSError) as error:
+            logger.info("the signed removals are not stored: %r", error)
 
     def _record_head(
         self, version: int, previous_digest: str | None, timeout_seconds: float
@@ -227,6 +263,8 @@ class HeadTracker:
                 self._lost = (read_statement(head), check.message)
                 raise UnavailableError(check.message)
             if check.outcome == "obsolete":
+                cluster_id = get_cluster_id(self._binding.identity)
+                self._removals.start_check(f"{cluster_id}/{head.signature}")
                 self.retractions.repeat_retractions(timeout_seconds)
                 self._removal_version = self.retractions.find_removal_version(timeout_seconds)
                 if math.isinf(self._removal_version):

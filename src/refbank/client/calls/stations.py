@@ -6,6 +6,7 @@ import contextlib
 from typing import TYPE_CHECKING
 from weakref import WeakValueDictionary
 
+import msgspec
 import numpy as np
 
 from refbank.client.calls.base import create_message
@@ -19,6 +20,7 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array
 from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import StationReviews
+from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.vectors import Vectors
 
@@ -138,6 +140,24 @@ class StationCalls(LedgerCalls):
         """Present a head that the cluster signed. If it is lost, the part type stops publishing."""
         path = format_path(part_type, "head-checks")
         return await self._request("POST", path, HeadCheck, timeout_seconds, message=head)
+
+    async def get_signed_removals(
+        self, part_type: str, query: RemovalQuery, *, timeout_seconds: float = TIMEOUT
+    ) -> RemovalPage:
+        """Return a page of all stations' published retractions and withdrawals."""
+        path, parameters = format_path(part_type, "signed-removals"), msgspec.structs.asdict(query)
+        return await self._request_ledger(
+            part_type, "GET", path, RemovalPage, timeout_seconds, query=parameters
+        )
+
+    async def check_signed_removals(
+        self, part_type: str, signed: SignedRemovals, *, timeout_seconds: float = TIMEOUT
+    ) -> RemovalCheck:
+        """Present signed removals. The cluster repeats those that a restore or recovery lost."""
+        path = format_path(part_type, "removal-checks")
+        return await self._request_ledger(
+            part_type, "POST", path, RemovalCheck, timeout_seconds, message=signed
+        )
 
     async def send_station_report(
         self,

@@ -50,6 +50,7 @@ from refbank.server.api.reviews import ReviewApi
 from refbank.server.api.routes import NODES, PART_TYPE, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
+from refbank.server.api.signed_removals import SignedRemovalApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.versions import VersionApi
@@ -195,6 +196,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ReviewApi,
         StationApi,
         HeadApi,
+        SignedRemovalApi,
         WithdrawalApi,
         VersionApi,
         PartTypeApi,

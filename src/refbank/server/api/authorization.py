@@ -40,12 +40,14 @@ _SCORING_PATHS = frozenset(
     {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
 )
 # All that a scoring-only node may call with its own credential. None changes stored data, except
-# that a head which the cluster has signed and lost records a rollback.
+# that a head which the cluster has signed and lost records a rollback, and such removals recur.
 SCORER_CALLS = frozenset(
     {
         ("POST", HEARTBEAT_PATH),
         ("POST", BATCH_PATH),
         ("POST", HEAD_CHECKS_PATH),
+        ("POST", PART_TYPE + "/removal-checks"),
+        ("GET", PART_TYPE + "/signed-removals"),
         *(("GET", path) for path in _SCORING_PATHS),
         ("GET", IDENTITY_PATH),
         ("GET", "/internal/state"),

@@ -42,7 +42,11 @@ async def _append_retractions(
 
 
 async def retract_contributions(
-    archive: Archive, ingest: Ingest, retractions: Sequence[Retraction]
+    archive: Archive,
+    ingest: Ingest,
+    retractions: Sequence[Retraction],
+    *,
+    includes_held: bool = False,
 ) -> list[ContributionRecord | UnmatchedRetraction]:
     """Like `Ingest.retract_contribution` for each. After an error, some may be recorded."""
     records: dict[str, ContributionRecord | UnmatchedRetraction] = {}
@@ -61,5 +65,7 @@ async def retract_contributions(
             unreplicated = []
     for item in retractions:
         if item.contribution_id not in records:
-            records[item.contribution_id] = await ingest.retract_contribution(item)
+            records[item.contribution_id] = await ingest.retract_contribution(
+                item, includes_held=includes_held
+            )
     return [records[item.contribution_id] for item in retractions]

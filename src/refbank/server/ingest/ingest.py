@@ -400,12 +400,13 @@ class Ingest:
         return record, held, snapshot
 
     async def _read_record(
-        self, contribution_id: str
+        self, contribution_id: str, ignores_review: bool = False
     ) -> tuple[ContributionRecord, TransactionResult]:
         record, held, snapshot = await self.read_state(contribution_id)
         if record is None:
             assert held is not None
-            raise create_review_error(held.review)
+            error = create_review_error(held.review)
+            raise _UnknownContributionError(str(error), snapshot) if ignores_review else error
         return record, snapshot
 
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
@@ -450,14 +451,19 @@ class Ingest:
         )
 
     async def retract_contribution(
-        self, retraction: Retraction
+        self, retraction: Retraction, *, includes_held: bool = False
     ) -> ContributionRecord | UnmatchedRetraction:
-        """Record `retraction`. An earlier one stands, and gets priority if it is pending."""
+        """Record `retraction`. An earlier one stands, and gets priority if it is pending.
+
+        With `includes_held`, that of a held or rejected upload is recorded as unmatched.
+        """
         key = keys.format_retraction_key(self._name, retraction.contribution_id)
         priority_key = keys.format_priority_key(self._name, retraction.contribution_id)
         while True:
             try:
-                record, snapshot = await self._read_record(retraction.contribution_id)
+                record, snapshot = await self._read_record(
+                    retraction.contribution_id, includes_held
+                )
             except _UnknownContributionError as error:
                 if not may_be_resent(error.snapshot.records, retraction.contribution_id):
                     raise

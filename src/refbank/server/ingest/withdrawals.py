@@ -246,6 +246,27 @@ class Withdrawals:
                 await uploads.record_withdrawn_approval(station_id, request.approval)
         return plan.result
 
+    async def repeat_withdrawal(self, item: Withdrawal) -> None:
+        """Record a lost withdrawal. If its contribution is lost too, the resend applies it."""
+        name, contribution_id = self._name, item.contribution_id
+        key = keys.format_deferred_withdrawals_key(name, contribution_id)
+        checked_keys = [key, keys.HEADS + name, keys.format_contribution_key(name, contribution_id)]
+        while True:
+            snapshot, plan = await self._ingest.read_ledger(checked_keys), _Plan()
+            if await self._ingest.find_record(snapshot, contribution_id) is not None:
+                break
+            repeated = msgspec.structs.replace(item, withdrawn_at=time.time())
+            self._defer_withdrawal(plan, snapshot, repeated)
+            conditions = {k: snapshot.get_revision(k) for k in checked_keys}
+            result = await self._coordinator.transact(conditions=conditions, puts=plan.deferred)
+            if result.succeeded:
+                return
+        rows = RowSelection(contribution_id=contribution_id, row_indices=item.row_indices)
+        await self.withdraw_rows(
+            WithdrawalRequest(reason=item.reason, contributions=(rows,), approval=item.approval),
+            Credential(credential_id="", role="node", subject=item.withdrawn_by),
+        )
+
     def _check_pending_size(self, snapshot: TransactionResult, plan: _Plan) -> None:
         name, appended_count = self._name, sum(len(item.row_indices) for item in plan.appended)
         for row_count, prefix, event in (

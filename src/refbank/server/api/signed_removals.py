@@ -1,0 +1,90 @@
+"""The endpoints that serve signed removals, and accept them after a restore or a recovery."""
+
+from __future__ import annotations
+
+import logging
+import time
+
+from aiohttp import web
+
+from refbank.protocol.identity import classify_cluster
+from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.limits import validate_name
+from refbank.protocol.signed_removals import (
+    RemovalCheck,
+    RemovalQuery,
+    SignedRemovals,
+    verify_removals,
+)
+from refbank.protocol.withdrawals import WithdrawalRequest
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
+from refbank.server.api.routes import ADMINISTRATORS, CONTRIBUTORS, PART_TYPE, Endpoint
+from refbank.server.ingest.lost_removals import read_removal_page, repeat_removals
+from refbank.server.ingest.withdrawals import Withdrawals
+from refbank.server.node import Node
+
+logger = logging.getLogger(__name__)
+
+
+class SignedRemovalApi:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    def list_endpoints(self) -> list[Endpoint]:
+        pages, checks = PART_TYPE + "/signed-removals", PART_TYPE + "/removal-checks"
+        restored = PART_TYPE + "/restore/withdrawals"
+        return [
+            Endpoint("POST", restored, self.restore_withdrawal, ADMINISTRATORS, "group"),
+            Endpoint("GET", pages, self.get_signed_removals, CONTRIBUTORS, "group"),
+            Endpoint("POST", checks, self.check_signed_removals, CONTRIBUTORS, "group"),
+        ]
+
+    async def restore_withdrawal(self, request: web.Request) -> web.Response:
+        message = await read_message(request, WithdrawalRequest)
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        withdrawals = Withdrawals(archive, self._node.create_ingest(archive))
+        for rows in message.contributions:
+            item = Withdrawal(
+                contribution_id=validate_name(rows.contribution_id, "contribution_id"),
+                row_indices=tuple(sorted(set(rows.row_indices))),
+                approval=message.approval,
+                withdrawn_by=request[CREDENTIAL_KEY].subject,
+                reason=message.reason,
+                withdrawn_at=time.time(),
+            )
+            if item.row_indices:
+                await withdrawals.repeat_withdrawal(item)
+        return create_json_response(message)
+
+    async def get_signed_removals(self, request: web.Request) -> web.Response:
+        node, query = self._node, parse_parameters(request.query, RemovalQuery)
+        archive = await node.archives.open_archive(request.match_info["part_type"])
+        await archive.read_head()
+        key, cluster = node.keyring.get_signing_key(), node.identity.get_identity()
+        return create_json_response(
+            await archive.fetcher.read_locally(read_removal_page, archive, query, key, cluster)
+        )
+
+    async def check_signed_removals(self, request: web.Request) -> web.Response:
+        node, signed = self._node, await read_message(request, SignedRemovals)
+        archive = await node.archives.open_archive(request.match_info["part_type"])
+        public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
+        statement = verify_removals(public_keys, signed)
+        if statement is None or statement.part_type_id != archive.part_type.part_type_id:
+            logger.warning(
+                "ignoring removals from %r: no known key has signed them for part_type_id=%r",
+                request[CREDENTIAL_KEY].subject,
+                archive.part_type.part_type_id,
+            )
+            return create_json_response(RemovalCheck(outcome="ignored"))
+        await node.coordinator.refresh_catalog()  # It may lack the last step of the restore.
+        if classify_cluster(statement.cluster, node.identity.get_identity()) == "foreign":
+            return create_json_response(RemovalCheck(outcome="ignored"))
+        return create_json_response(
+            await repeat_removals(archive, node.create_ingest(archive), statement)
+        )

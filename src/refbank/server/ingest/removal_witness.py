@@ -1,0 +1,65 @@
+"""A scoring-only node stores signed removals, and presents them after a restore or a recovery."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import random
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from refbank.errors import RefbankError
+from refbank.protocol.connection import format_path
+from refbank.protocol.heads import HeadStatement, read_statement
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.messages import Member
+from refbank.protocol.signed_removals import RemovalCheck, RemovalPage
+from refbank.replication.removal_log import REMOVALS_DIRECTORY_NAME, RemovalLog
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import Peers
+
+_TIMEOUT_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class RemovalWitness:
+    def __init__(self, catalog: Catalog, peers: Peers, data_directory: Path) -> None:
+        self._catalog, self._peers = catalog, peers
+        self._directory = data_directory / REMOVALS_DIRECTORY_NAME
+        self._logs: dict[str, RemovalLog] = {}  # by part type ID
+
+    async def _update_log(self, head: HeadStatement, epoch: int, member: Member) -> None:
+        async def call_member(method: str, resource: str, **options: Any) -> bytes:
+            path = format_path(head.part_type.name, resource)
+            return await self._peers.call_peer(
+                member, method, path, timeout_seconds=_TIMEOUT_SECONDS, **options
+            )
+
+        if (key := head.part_type.part_type_id) not in self._logs:
+            self._logs[key] = await asyncio.to_thread(RemovalLog, self._directory / key)
+        log, check_id = self._logs[key], f"{get_cluster_id(head.cluster)}/{epoch}"
+        if log.check_id != check_id:
+            await asyncio.to_thread(log.start_check, check_id)
+        while log.needs_check and (signed := await asyncio.to_thread(log.read_unchecked_page)):
+            body = await call_member("POST", "removal-checks", message=signed)
+            log.record_check(msgspec.json.decode(body, type=RemovalCheck))
+        while query := log.create_query(head):
+            body = await call_member("GET", "signed-removals", query=msgspec.structs.asdict(query))
+            page = msgspec.json.decode(body, type=RemovalPage)
+            if not await asyncio.to_thread(log.append_page, head, page):
+                break
+
+    async def update_logs(self) -> None:
+        catalog = self._catalog
+        for name, part_type in list(catalog.part_types.items()):
+            members = self._peers.list_admitted(catalog.list_group(part_type.group))
+            if members and (head := catalog.get_signed_head(name)):
+                try:
+                    await self._update_log(
+                        read_statement(head), catalog.position[0], random.choice(members)
+                    )
+                except RefbankError as error:  # as from a node of release 0.4.0
+                    logger.debug("the signed removals of part_type=%r: %s", name, error)

@@ -24,7 +24,7 @@ An independent tester read two gaps in the code. tests/cli/test_restored_credent
 
 **A token for a name's second part type reached the restored first.** Only a tombstone ended access, and
 the backup had none. A node now also refuses a generation above the name's current one. It asks a quorum
-first, since its catalog may lag. Listings still show that name's settings and status.
+first, since its catalog may lag.
 
 **The `backup` command of 0.4.0 dropped `ends_credentials`,** so old tokens reached the successor again.
 A deletion's time is now a whole number of milliseconds, from which the restore sets the field. About

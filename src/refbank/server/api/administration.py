@@ -67,7 +67,8 @@ class AdministrationApi:
                 voters = node.peers.list_admitted(node.catalog.list_voters())
                 return await forward_request(node, request, voters, memoryview(b""))
         status = await node.reporter.create_status()
-        return create_json_response(filter_status(status, request[CREDENTIAL_KEY]))
+        credential = node.catalog.limit_credential(request[CREDENTIAL_KEY], omits_later=True)
+        return create_json_response(filter_status(status, credential))
 
     async def list_credentials(self, _: web.Request) -> web.Response:
         return create_json_response(await administration.list_credentials(self._coordinator))

@@ -122,7 +122,7 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
         authorize_call(caller, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
         if "part_type" in request.match_info:
-            node.coordinator.check_part_type_access(
+            await node.coordinator.confirm_part_type_access(
                 caller.credential, request.match_info["part_type"]
             )
         check_audience(caller, node.config.member, endpoint.path)

@@ -77,7 +77,8 @@ class PartTypeApi:
     async def list_part_types(self, request: web.Request) -> web.Response:
         if parse_parameters(request.query, QuorumQuery).from_quorum:
             await self._coordinator.refresh_catalog()
-        by_name, credential = self._node.catalog.part_types, request[CREDENTIAL_KEY]
+        by_name = self._node.catalog.part_types
+        credential = self._node.catalog.limit_credential(request[CREDENTIAL_KEY], omits_later=True)
         names = [name for name in sorted(by_name) if may_access_part_type(credential, name)]
         return create_json_response([by_name[name] for name in names])
 

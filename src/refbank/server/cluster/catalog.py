@@ -209,11 +209,18 @@ class Catalog:
             return generation > parse_generation(name, current.part_type_id)
         return generation > compute_current_generation(self._tombstones_by_name.get(name, ()))
 
-    def limit_credential(self, credential: Credential) -> Credential:
-        """Return `credential` without the part types that were deleted after it was issued."""
-        if credential.part_types is None or not self.tombstones:
+    def limit_credential(self, credential: Credential, *, omits_later: bool = False) -> Credential:
+        """Return `credential` without the part types that were deleted after it was issued.
+
+        `omits_later` also omits those that this catalog lacks, so a refresh outdates the result.
+        """
+        if credential.part_types is None or not (self.tombstones or omits_later):
             return credential
-        is_kept = [not self.find_ending_tombstone(credential, n) for n in credential.part_types]
+        is_kept = [
+            not self.find_ending_tombstone(credential, name)
+            and not (omits_later and self.is_for_later_part_type(credential, name))
+            for name in credential.part_types
+        ]
         return msgspec.structs.replace(
             credential,
             part_types=tuple(itertools.compress(credential.part_types, is_kept)),

@@ -1,0 +1,74 @@
+"""After `restore --keep-credentials`, a limited token reaches only its own part type of a name."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from refbank.banks.backup import read_backup_index, write_backup_index
+from refbank.errors import AuthenticationError, NotFoundError
+from refbank.testing import LocalCluster
+
+RESTORE = ("restore", "backup", "--keep-credentials", "-c", "new/client.toml")
+
+
+@pytest.fixture
+def old_cluster(cli, tmp_path, monkeypatch):
+    """A node with the part types `door` and `hood`. The directory `new` has its original bundle."""
+    cluster = LocalCluster(tmp_path / "old", 1)
+    shutil.copytree("old", "new")
+    monkeypatch.setenv("REFBANK_CONFIG", str(cluster.client_config_path))
+    with cluster:
+        for name in ("door", "hood"):
+            cluster.create_client().create_part_type(name, 16)
+        yield cluster
+
+
+def issue_token(client):
+    return client.create_credential("station", "s1", part_types=["door", "hood"]).token
+
+
+@pytest.mark.parametrize("undeletes", [False, True])
+def test_a_token_for_a_later_part_type_does_not_reach_the_restored_one(
+    cli, old_cluster, create_rows, undeletes
+):
+    admin = old_cluster.create_client()
+    cli.read_text("backup", "backup")
+    first_token = issue_token(admin)
+    admin.delete_part_type("door")
+    admin.create_part_type("door", 16)
+    second_token = issue_token(admin)
+    reader_token = admin.create_credential("reader", "r1", part_types=["door", "hood"]).token
+    if undeletes:
+        cli.read_text("backup", "backup")
+    old_cluster.close()
+    with LocalCluster("new") as cluster:
+        cli.read_text(*RESTORE, *("--undelete", "door", "--skip", "door") * undeletes)
+        client, reader = map(cluster.create_client, (second_token, reader_token))
+        with pytest.raises(NotFoundError, match="issued for a later"):
+            client.submit_contribution("door", create_rows(5, 0), station_id="s1", sequence=1)
+        assert client.list_part_types() == [client.get_part_type("hood")]
+        assert [item.part_type.name for item in reader.get_status().part_types] == ["hood"]
+        for token in (first_token, issue_token(cluster.create_client())):
+            assert cluster.create_client(token).get_part_type("door").part_type_id == "door"
+
+
+@pytest.mark.parametrize("deleting_release", ["0.5.0", "0.4.0"])
+def test_a_backup_by_release_0_4_keeps_the_end_of_credentials(cli, old_cluster, deleting_release):
+    token = issue_token(admin := old_cluster.create_client())
+    tombstone = msgspec.structs.replace(admin.delete_part_type("door"), ends_credentials=False)
+    if deleting_release == "0.4.0":
+        tombstone = msgspec.structs.replace(tombstone, deleted_at=1799373600.123456)
+    successor = admin.create_part_type("door", 16)
+    cli.read_text("backup", directory := Path("backup"))
+    index = msgspec.structs.replace(read_backup_index(directory), tombstones=(tombstone,))
+    write_backup_index(directory, index)
+    old_cluster.close()
+    with LocalCluster("new") as cluster:
+        cli.read_text(*RESTORE)
+        if deleting_release == "0.4.0":
+            assert cluster.create_client(token).get_part_type("door") == successor
+        else:
+            with pytest.raises(AuthenticationError, match="issued for the deleted"):
+                cluster.create_client(token).get_part_type("door")

@@ -7,6 +7,7 @@
 | Scoring could stop for 180 s, which hid real outages of 28 and 67 s | At most 20 s of refusals while a node answers anyone | 28 s of refusals |
 | An unreached failpoint only logged a warning | It is a violation | A failpoint without a process |
 | A restore released every retraction and withdrawal | Those from before the backup still apply; after snapshots, contributions too | Each of the three, lost |
+| A restore also released a later retraction that its station had seen | Each restore follows one, whose defect must stay out of the bank | A station that repeats none |
 | An unmatched retraction bound nothing | No version may have its contribution's rows | One that applies a version late |
 | Thresholds were recomputed only with `exclude_outliers=False` | The line uses the default, with one defective calibration part | A threshold with that part, and one without two normal parts |
 | The load approved any number of held healthy uploads | At most a fifth of a part type's, plus 20 | 26 of 26 held |
@@ -31,6 +32,3 @@ The tests are in `tests/history/` and `tests/faults/test_runner.py`.
 24 runs on busy cores, but failed 2 of 6 in which nodes were paused for up to 7 s: a node that had missed
 heartbeats answered 503, as the API permits. It now retries 429 and 503. The output of its first failure
 is lost, so that this was the cause remains an inference.
-
-**Not done.** A retraction after the backup is no obligation for the checker, even if a station had seen
-it, since the history does not record what a station has stored. tests/station/test_restores.py covers it.

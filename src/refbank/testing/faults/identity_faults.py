@@ -24,6 +24,7 @@ from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import replace_content, restart_with_empty_disks
 from refbank.testing.faults.membership_faults import add_plant_nodes
 from refbank.testing.faults.part_types import PART_TYPES
+from refbank.testing.faults.retraction_faults import expect_repeated_retraction
 from refbank.testing.faults.sandbox import run_command
 from refbank.testing.faults.testbed import FaultTestbed
 from refbank.testing.history import events
@@ -202,12 +203,16 @@ def restore_with_surviving_nodes(testbed: FaultTestbed) -> None:
     their disks, and one client stays open. Afterwards one lost storage disk turns up again.
     """
     cluster, directory = testbed.cluster, testbed.directory / "backup"
-    with add_plant_nodes(testbed) as (site, indices):
+    with (
+        expect_repeated_retraction(testbed) as retract_defect,
+        add_plant_nodes(testbed) as (site, indices),
+    ):
         with audit.require_success("restore", "reading the heads"):
             versions = {p.name: testbed.client.get_manifest(p.name).version for p in PART_TYPES}
             issued = testbed.client.create_credential("reader", "former-employee")
         started_at = time.monotonic()
         _run_command(testbed, "backup", directory)
+        retract_defect()
         testbed.expect_publishing()
         testbed.sleep_randomly(4.0)
 

@@ -1,10 +1,11 @@
-"""A retraction that overlaps its station's sync. The retracted defect must never return."""
+"""A retraction that overlaps its station's sync, or a restore. The defect must never return."""
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -66,21 +67,63 @@ def _expect_absence(client: RecordingClient, defect: Vectors) -> None:
         raise audit.PromiseError("retraction", description)
 
 
+def _open_station(
+    testbed: FaultTestbed, client: RecordingClient, station_id: str, scoring: ScoringPath
+) -> Station:
+    directory = testbed.directory / "stations" / station_id
+    return Station(
+        client, INSPECTED.name, station_id=station_id, state_directory=directory, scoring=scoring
+    )
+
+
+def _publish_defect(
+    admin: RecordingClient, station: Station, rng: np.random.Generator
+) -> tuple[Vectors, Receipt]:
+    direction = rng.normal(size=(1, INSPECTED.dimension))
+    defect = (_DEFECT_NORM * direction / np.linalg.norm(direction)).astype(np.float32)
+    station.wait_until_ready(timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
+    station.add_approved_patches(defect)
+    (receipt,) = _sync_until_sent(admin, station)
+    admin.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
+    return defect, receipt
+
+
+@contextlib.contextmanager
+def expect_repeated_retraction(testbed: FaultTestbed) -> Iterator[Callable[[], None]]:
+    """Publish a defect, and yield a function that retracts it and lets its station see that.
+
+    The block may restore a backup from before that call. The station must then repeat it.
+    """
+    admin, rng = testbed.client, np.random.default_rng()
+    with (
+        testbed.create_client(testbed.nodes) as client,
+        _open_station(testbed, client, f"witness-{rng.bytes(4).hex()}", "cluster") as station,
+    ):
+        with audit.require_success("P5", "publishing a defect"):
+            defect, receipt = _publish_defect(admin, station, rng)
+
+        def retract_defect() -> None:
+            arguments = (INSPECTED.name, receipt.contribution_id)
+            with audit.require_success("P5", "retracting a defect"):
+                admin.retract_contribution(
+                    *arguments, reason="fault test", timeout_seconds=LIVENESS_TIMEOUT_SECONDS
+                )
+                admin.wait_until_retracted(*arguments, LIVENESS_TIMEOUT_SECONDS)
+                _sync_until_sent(admin, station)
+
+        yield retract_defect
+        with audit.require_success("restore", "syncing after a restore"):
+            _sync_until_sent(admin, station)
+            _expect_absence(admin, defect)
+
+
 def _retract_one_defect(
     testbed: FaultTestbed, client: _InterruptedClient, moment: str, scoring: ScoringPath
 ) -> None:
     admin, rng = testbed.client, np.random.default_rng(testbed.rng.getrandbits(32))
-    direction = rng.normal(size=(1, INSPECTED.dimension))
-    defect = (_DEFECT_NORM * direction / np.linalg.norm(direction)).astype(np.float32)
     station_id = f"retracting-{testbed.rng.getrandbits(32):08x}"
-    directory = testbed.directory / "stations" / station_id
-    with Station(
-        client, INSPECTED.name, station_id=station_id, state_directory=directory, scoring=scoring
-    ) as station:
-        station.wait_until_ready(timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
-        station.add_approved_patches(defect)
-        (receipt,) = _sync_until_sent(admin, station)
-        admin.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
+    with _open_station(testbed, client, station_id, scoring) as station:
+        defect, receipt = _publish_defect(admin, station, rng)
         second_image = defect + rng.normal(0.0, 0.01, defect.shape)
         station.add_approved_patches(np.vstack([second_image, INSPECTED.sample_vectors(rng, 20)]))
 

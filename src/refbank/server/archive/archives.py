@@ -26,6 +26,7 @@ from refbank.server.ledger.tail import Entry
 
 _SCRUB_IDLE_RATIO = 10
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
+_MAX_VERIFICATION_AGE_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class Archives:
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
         self._scrubbing_errors: list[str] = []  # of the last pass
         self._verification: asyncio.Task[None] | None = None
+        self._verification_ended_at = 0.0
         self._deletion_lock = asyncio.Lock()
         self.retained_orphans: dict[str, list[Entry]] = {}  # by the ID of a deleted part type
 
@@ -138,13 +140,17 @@ class Archives:
         """The pass outlasts a request that times out, so that a repeated one gets its result."""
 
         async def verify_blobs() -> None:
-            for name in self.list_stored_names():
-                blobs = (await self.open_archive(name)).store.blobs
-                if errors := await scrub_store(blobs, name, is_paced=False):
-                    raise UnavailableError(errors[0])
+            try:
+                for name in self.list_stored_names():
+                    blobs = (await self.open_archive(name)).store.blobs
+                    if errors := await scrub_store(blobs, name, is_paced=False):
+                        raise UnavailableError(errors[0])
+            finally:
+                self._verification_ended_at = time.monotonic()
 
-        task = self._verification or start_background_task(verify_blobs(), "verifying blobs")
-        self._verification = task
+        task, age_seconds = self._verification, time.monotonic() - self._verification_ended_at
+        if task is None or (task.done() and age_seconds > _MAX_VERIFICATION_AGE_SECONDS):
+            task = self._verification = start_background_task(verify_blobs(), "verifying blobs")
         await asyncio.wait([task])
         self._verification = None
         task.result()

@@ -5,13 +5,20 @@ import shutil
 import sqlite3
 import time
 
+import msgspec
 import pytest
 
+from refbank.banks.store import PartTypeStore
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
+from refbank.protocol.ledger import Contribution, compute_contribution_id
+from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster.catalog import Catalog
+from refbank.server.ledger.tail import format_entry_keys
 from refbank.storage.metadata import Record
+from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
+from refbank.vectors import compute_vectors_digest
 
 RECOVER = ("cluster", "recover", "--yes", "-c", "refbank-cluster/nodes/node-0/node.toml")
 
@@ -122,7 +129,7 @@ def test_a_lost_scoring_node_is_revoked_and_not_started(cli):
     assert "not another member" in cli.read_error(*RECOVER, "--lost", "node-9")
     try:
         cli.read_text("cluster", "up")
-        (credential,) = cli.read_json("credential", "list")
+        (credential,) = (c for c in cli.read_json("credential", "list") if c["role"] != "admin")
         assert (credential["subject"], credential["revoked"]) == ("node-2", True)
         cli.read_text("cluster", "remove-node", "node-2")
         cli.read_text("cluster", "replace-node", "node-1")
@@ -161,3 +168,30 @@ def test_a_corrupt_sqlite_file_does_not_replace_an_equally_new_catalog(cli, crea
         assert database.execute(query, (b"catalog/heads/doos", b"catalog/heads/door")).rowcount
         database.commit()
     assert cli.read_json(*RECOVER)["versions"] == {"door": 1}
+
+
+def test_a_corrupt_tail_entry_in_sqlite_does_not_replace_its_copy(cli, create_rows):
+    with LocalCluster("refbank-cluster", 1) as cluster:
+        client, rows = cluster.create_client(), create_rows(10, 1)
+        publish_rows(client, create_rows(10, 0))
+        (record,) = client.list_contributions("door")
+        cluster.stop_node(0)
+        digest = compute_vectors_digest(rows)
+        receipt = msgspec.structs.replace(
+            record.receipt,
+            contribution_id=compute_contribution_id("door", "s", digest),
+            sequence=2,
+            digest=digest,
+        )
+        directory = cluster.get_data_directory(0) / "part-types/door"
+        blob = PartTypeStore(directory).write_contribution(rows)
+        entry = Contribution(receipt=receipt, blob=blob, residual_radius=0.0)
+        EntryCopies(directory).write_entries([entry])
+        path, key = cluster.directory.path / "metadata.sqlite", format_entry_keys("door", entry)[0]
+        store = SqliteStore(path)
+        asyncio.run(store.transact(puts={key: msgspec.json.encode(entry)}))
+        asyncio.run(store.close())
+        corrupt = msgspec.json.encode(msgspec.structs.replace(entry, blob="0" * 64))
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            database.execute("UPDATE records SET value = ? WHERE key = ?", (corrupt, key.encode()))
+        assert cli.read_json(*RECOVER)["recovered_contribution_ids"] == [receipt.contribution_id]

@@ -1,5 +1,6 @@
 """No node reads or writes a SQLite file that is older than any node has seen."""
 
+import asyncio
 import contextlib
 import shutil
 import sqlite3
@@ -7,6 +8,7 @@ import sqlite3
 import pytest
 
 from refbank.storage.sqlite_guard import OutdatedFileError, RevisionMarks
+from refbank.storage.sqlite_process import DetachedSqliteStore
 from refbank.storage.sqlite_store import SqliteStore
 
 
@@ -111,6 +113,19 @@ async def test_files_of_other_clusters_and_the_marks_do_not_affect_each_other(pa
     await own.close()
 
 
+@pytest.mark.parametrize("column", ["key", "value"])
+async def test_a_corrupt_record_is_refused(path, column):
+    store = open_store(path, "node")
+    await store.transact(puts={"catalog/a": b"catalog/a"})
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute(f"UPDATE records SET {column} = ?", (b"catalog/c",))
+    with pytest.raises(OutdatedFileError, match="corrupt record"):
+        await store.transact(reads=["catalog/"])
+    with pytest.raises(OutdatedFileError, match="corrupt record"):
+        await store.read_cached([])  # The status reports the result of this call.
+    await store.close()
+
+
 async def test_writes_of_an_earlier_release_keep_the_file_valid(path):
     store = open_store(path, "node")
     await store.transact(puts={"a": b"1", "b": b"1"})
@@ -152,3 +167,15 @@ async def test_empty_and_lagging_nodes_form_no_majority_on_an_old_file(
             "metadata_outdated"
         }
         assert lagging.rejoin.can_score and empty.repair_count == 0
+
+
+async def test_a_cancellation_that_coincides_with_the_reply_is_not_lost(path):
+    store = DetachedSqliteStore(path)
+    call = asyncio.create_task(store.transact())
+    await asyncio.sleep(0)
+    (reply,) = store._replies.values()
+    reply.set_result(OutdatedFileError("old"))
+    call.cancel()
+    await asyncio.wait([call])
+    await store.close()
+    assert call.cancelled()

@@ -33,7 +33,7 @@ _TOTAL_STATEMENTS = (
 
 
 class OutdatedFileError(UnavailableError):
-    """The SQLite file is lost, old or replaced."""
+    """The SQLite file is lost, old, replaced or corrupt."""
 
 
 def create_outdated_error(path: Path, evidence: str) -> OutdatedFileError:
@@ -42,13 +42,13 @@ def create_outdated_error(path: Path, evidence: str) -> OutdatedFileError:
     )
 
 
-def _has_total(database: sqlite3.Connection) -> bool:
-    return bool(database.execute("SELECT 1 FROM sqlite_master WHERE name = 'total'").fetchone())
+def has_table(database: sqlite3.Connection, name: str) -> bool:
+    return bool(database.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone())
 
 
 def create_total(database: sqlite3.Connection) -> None:
     """In a write transaction, start to maintain the sum of the records' revisions."""
-    if not _has_total(database):
+    if not has_table(database, "total"):
         for statement in _TOTAL_STATEMENTS:
             database.execute(statement)
 
@@ -60,7 +60,7 @@ def has_pages_of_one_revision(database: sqlite3.Connection) -> bool:
     current, while the records that were checkpointed after the old file was copied are old.
     """
     query = "SELECT revision_sum = (SELECT coalesce(sum(revision), 0) FROM records) FROM total"
-    return not _has_total(database) or database.execute(query).fetchall() == [(1,)]
+    return not has_table(database, "total") or database.execute(query).fetchall() == [(1,)]
 
 
 def _encode_mark(revision: int) -> bytes:

@@ -108,7 +108,8 @@ class DetachedSqliteStore:
         arguments = {"conditions": conditions, "puts": puts, "deletes": deletes, "reads": reads}
         self._requests.put_nowait((request_id, arguments))
         try:
-            result = await asyncio.wait_for(self._replies[request_id], CALL_TIMEOUT_SECONDS)
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):  # wait_for can lose a cancellation.
+                result = await self._replies[request_id]
         except TimeoutError:
             raise UnavailableError(
                 f"the process for the metadata file {self._path} did not answer within "

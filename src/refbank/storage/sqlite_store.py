@@ -22,6 +22,7 @@ from refbank.storage.metadata import (
     check_transaction_size,
     get_key_range,
 )
+from refbank.storage.sqlite_checksums import read_checked_range, write_checksums
 from refbank.storage.sqlite_guard import (
     RevisionMarks,
     create_outdated_error,
@@ -86,17 +87,7 @@ def _exclude_writers(wal_path: Path, deadline: float) -> Iterator[None]:
         yield
 
 
-def _read_records(database: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Record]:
-    query = "SELECT key, value, revision FROM records WHERE key >= ? AND key < ? ORDER BY key"
-    return {
-        found_key.decode(): Record(value, revision)
-        for key in keys
-        for found_key, value, revision in database.execute(query, get_key_range(key))
-    }
-
-
-def _check_condition(database: sqlite3.Connection, key: str, expected: int | bytes) -> bool:
-    record = _read_records(database, [key]).get(key)
+def _check_condition(record: Record | None, expected: int | bytes) -> bool:
     if isinstance(expected, bytes):
         return record is not None and record.value == expected
     return (record.revision if record else 0) == expected
@@ -117,6 +108,7 @@ class _Connection:
         self._database: sqlite3.Connection | None = None
         self._inode = 0
         self._durable_revision = 0
+        self._corrupt_keys: list[str] = []  # Every later transaction reads them first.
         self.executor = ThreadPoolExecutor(1, "sqlite")
 
     def _read_min_revision(self) -> int:
@@ -132,10 +124,19 @@ class _Connection:
             self._inode = self._path.stat().st_ino
         return self._database
 
+    def _read_records(self, database: sqlite3.Connection, keys: Sequence[str]) -> dict[str, Record]:
+        records: dict[str, Record] = {}
+        for key in keys:
+            if (found := read_checked_range(database, get_key_range(key))) is None:
+                self._corrupt_keys = [key]
+                raise create_outdated_error(self._path, f"has a corrupt record under key={key!r}")
+            records |= found
+        return records
+
     def _is_of_other_cluster(self, database: sqlite3.Connection) -> bool:
         if (marks := self._marks) is None:
             return False
-        record = _read_records(database, [marks.cluster_key]).get(marks.cluster_key)
+        record = self._read_records(database, [marks.cluster_key]).get(marks.cluster_key)
         return record is not None and record.value != marks.cluster_id.encode()
 
     def _read_revision(self, database: sqlite3.Connection, min_revision: int) -> int:
@@ -179,7 +180,11 @@ class _Connection:
             may_have_changed = is_write or revision > self._durable_revision
             if may_have_changed and not has_pages_of_one_revision(database):
                 raise create_outdated_error(self._path, "is older than its write-ahead log")
-            succeeded = all(_check_condition(database, *item) for item in conditions.items())
+            self._read_records(database, self._corrupt_keys)
+            succeeded = all(
+                _check_condition(self._read_records(database, [key]).get(key), expected)
+                for key, expected in conditions.items()
+            )
             if succeeded and is_write:
                 create_total(database)
                 revision += 1
@@ -191,7 +196,8 @@ class _Connection:
                     "INSERT OR REPLACE INTO records VALUES (?, ?, ?)",
                     [(key.encode(), value, revision) for key, value in puts.items()],
                 )
-            records = _read_records(database, reads)
+                write_checksums(database, puts, revision)
+            records = self._read_records(database, reads)
         # The fsync follows the commit because a process that is paused while it holds the write
         # lock blocks all others. Readers therefore also sync before they return a new revision.
         if revision > self._durable_revision and not is_foreign:

@@ -36,4 +36,6 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | `backup`, `cluster recover`, `renew-certificates`, both steps of `rotate-secret` | After each file; this found [one bug](bug-interrupted-rotation-keeps-old-secret.md) |
 | `restore` | After the first change at each endpoint and path |
 | `review reject --retract-recent`, `credential create` | Between their steps |
-| `cluster up`, `down`, `mark-stale`, `orphans restore` and `discard` | Nowhere. Read: each step is idempotent. A repeated `orphans` command [has a test](bug-repeated-orphans-command-fails.md) |
+| `cluster up`, `down`, `mark-stale` | After each fsync and start, and after one node's signal and exit |
+| `orphans restore` | On the node: after the blob's replication, the append, and the entry's replication |
+| `orphans discard` | Nowhere. Read: each step is idempotent. A repeated command [has a test](bug-repeated-orphans-command-fails.md) |

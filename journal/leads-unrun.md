@@ -26,7 +26,3 @@ Testers read these in the code.
 **Operations**
 
 - The checker does not require a retraction from after a backup that a station had seen.
-- `cluster up`, `down`, `mark-stale` and the `orphans` commands have no interruption test.
-- `remove-node` may trust an old verification of the remaining node's blobs.
-- A recovery prefers a tail entry in SQLite to its checksummed copy, and a running node adopts a corrupt
-  SQLite catalog.

@@ -202,3 +202,32 @@ def test_a_spare_replaces_only_a_node_without_orphans(cluster, orphan_ids):
     cluster.stop_node(2)
     cluster.start_node(3)
     wait_until(is_replaced, **LIMIT)
+
+
+def test_orphans_of_a_node_that_was_removed_while_down_can_be_restored(cli, cluster, orphan_ids):
+    client = cluster.create_client()
+
+    def wait_until_admitted(count):
+        def count_admitted():
+            return sum(node.admitted for node in client.get_status(**LIMIT).nodes)
+
+        wait_until(lambda: count_admitted() == count, **LIMIT)
+
+    wait_until_admitted(2)
+    wait_until(lambda: "node-2 cannot" in cli.run_command("orphans", "list").error_output, **LIMIT)
+    try:
+        result = cli.run_command("cluster", "replace-node", "node-2", "127.0.0.1")
+        assert result.exit_code == 0, result.error_output
+        assert "node-2 may have the only copy" in result.error_output
+        wait_until_admitted(3)
+        cluster.stop_node(1)
+        shutil.rmtree(directory := cluster.get_data_directory(1))
+        shutil.copytree(cluster.get_data_directory(2) / "part-types", directory / "part-types")
+        cluster.start_node(1)
+        wait_until(lambda: len(client.list_orphans(**LIMIT)) == len(orphan_ids), **LIMIT)
+        restored = wait_until(lambda: client.restore_orphans("door", orphan_ids, **LIMIT), **LIMIT)
+        assert [orphan.contribution_id for orphan in restored] == orphan_ids
+        version = client.wait_until_published(restored[-1].receipt, **LIMIT)
+        assert len(client.export_vector_ids("door", version, **LIMIT)) == 30
+    finally:
+        cli.read_text("cluster", "down")

@@ -122,3 +122,21 @@ async def test_a_node_that_needs_an_upgrade_is_reported_and_hides_no_other_orpha
     assert "upgrade it" in problem.message
     assert not list(list_unreachable_orphans(node.member, current, records))
     assert not list(list_unreachable_orphans(nodes[2].member, old, {}))  # No recovery has run.
+
+
+@pytest.mark.parametrize("step", ["replicate_blobs", "append_to_tail", "replicate_entries"])
+async def test_an_interrupted_restore_completes_when_it_is_repeated(nodes, monkeypatch, step):
+    node, contribution = nodes[0], create_contribution(nodes[0].write_rows(1), 5)
+    owner = node.ingest if step == "append_to_tail" else node.archive
+    run_step = getattr(owner, step)
+
+    async def run_and_fail(*arguments, **options):
+        await run_step(*arguments, **options)
+        raise UnavailableError("interrupted")
+
+    with monkeypatch.context() as context, pytest.raises(UnavailableError, match="interrupted"):
+        context.setattr(owner, step, run_and_fail)
+        await restore_entries(node, [contribution])
+    await restore_entries(node, [contribution])
+    chunk = node.archive.store.read_ledger_chunk(await node.publish_version())
+    assert [entry.contribution.receipt for entry in chunk.entries] == [contribution.receipt]

@@ -17,11 +17,14 @@ ones, and one still crashed: only an infinite bound keeps the kernels from a box
 now covers those lanes and the projection error. Of 928 indexes with extreme float values, none crashes
 any more, against 6 before. The search for every row exposed each index that answered wrongly.
 
-**What remains.** A node does not run that search on an index that a storage node has built. It costs 25 to 90%
-of a build, and guards against memory errors and malicious nodes, which no promise covers.
-`test_an_index_with_wrong_codes_is_not_published` is expected to fail.
+A merge or a compaction also runs that search on each base that it has written, read back from the disk.
+A failure fails the merge, so another node repeats it.
+
+**What remains.** A memory error in an index that is already loaded, which no promise covers.
 
 **Cost.** Two passes over a shard's row IDs when it is opened. A restore loads and searches each
-shard once.
+shard once. The search of a new base of 200,000 rows of 256 dimensions took 0.6 core-seconds beside a
+build of 4.2 (`clustered`), 1.4 beside 1.8 (`diffuse`), and 0.9 beside 2.6 (noise); one run each.
 
-**Test.** `tests/search/test_offset_checks.py` and `test_restore_recomputes_shards_with_wrong_codes`.
+**Test.** `tests/search/test_offset_checks.py`, `test_restore_recomputes_shards_with_wrong_codes` and
+`test_an_index_with_wrong_codes_is_not_published`.

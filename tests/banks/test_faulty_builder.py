@@ -3,7 +3,6 @@
 import contextlib
 
 import numpy as np
-import pytest
 
 from refbank.banks import layout
 from refbank.banks.verify import verify_shards
@@ -11,11 +10,6 @@ from refbank.errors import RefbankError
 from refbank.search import ExactIndex
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a merger does not search its new index for every row",
-)
 def test_an_index_with_wrong_codes_is_not_published(publisher, monkeypatch):
     write_base = layout.write_base
 

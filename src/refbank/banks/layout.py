@@ -23,12 +23,15 @@ from refbank.banks.shards import (
     LoadedShard,
     build_base,
     combine_deltas,
+    find_corrupt_rows,
+    load_shard,
     read_shard_ids,
     write_base,
     write_delta,
 )
 from refbank.banks.store import PartTypeStore
 from refbank.coreset.state import find_positions
+from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
@@ -43,6 +46,7 @@ from refbank.vectors import VectorIds, Vectors
 MAX_DELTA_COUNT = 32  # above it, a shard's deltas are combined into one
 
 _ASSIGNMENT_ROW_COUNT = 2**16
+_CHECKED_VALUE_COUNT = 2**24  # of one batch
 _SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions
 
 
@@ -103,9 +107,25 @@ class LayoutWriter:
             byte_count = sum(array.nbytes for array in index.get_arrays().values())
             check_spare_space(self._blobs.directory, byte_count)
         layout = write_base(self._blobs, index, sample_ids)
+        del index  # so that it is not in memory beside its stored copy
+        shard = load_shard(self._blobs, layout)
+        self._check_base(shard, row_ids)
         if self._shard_cache is not None:
-            self._shard_cache[layout.base] = LoadedShard(layout, index)
+            self._shard_cache[layout.base] = shard
         return layout
+
+    def _check_base(self, shard: LoadedShard, row_ids: VectorIds) -> None:
+        """A digest cannot expose values that were corrupted before it was computed."""
+        batch_size = _CHECKED_VALUE_COUNT // self._part_type.dimension
+        batches = (row_ids[i : i + batch_size] for i in range(0, len(row_ids), batch_size))
+        if not np.array_equal(shard.index.get_row_ids(), row_ids) or any(
+            find_corrupt_rows(shard.index, ids, self._read_vectors(ids), self._thread_count).any()
+            for ids in batches
+        ):
+            raise RefbankError(
+                f"the new index with base={shard.layout.base} does not find all of its "
+                f"{len(row_ids)} rows; test this node's memory"
+            )
 
     def _append_delta(
         self, layout: ShardLayout, added_ids: VectorIds, removed_ids: VectorIds

@@ -12,7 +12,7 @@ from refbank.banks.row_changes import subtract_ids
 from refbank.banks.segments import Arrays, encode_segment, read_segment, write_segment
 from refbank.errors import InvalidInputError
 from refbank.protocol.manifests import ShardLayout
-from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend
+from refbank.search import CPU_BACKEND, ExactIndex, SearchBackend, search_indexes
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
@@ -43,6 +43,18 @@ def build_base(
         thread_count=thread_count,
         query_sample=read_vectors(sample_ids),
     )
+
+
+def find_corrupt_rows(
+    index: ExactIndex, row_ids: VectorIds, vectors: Vectors, thread_count: int
+) -> NDArray[np.bool_]:
+    """Return which of the rows `index` has altered, or does not find in a search."""
+    is_altered: NDArray[np.bool_] = (index.get_vectors(row_ids) != vectors).any(axis=1)
+    # Under an upper bound of 0, a row is found only if all its stored bounds hold.
+    distances, _ = search_indexes(
+        [index], vectors, upper_bounds=np.zeros(len(row_ids)), thread_count=thread_count
+    )
+    return np.logical_or(is_altered, distances != 0)
 
 
 def encode_base(index: ExactIndex, sample_ids: VectorIds | None) -> list[bytes | memoryview]:

@@ -16,7 +16,7 @@ from blake3 import blake3
 from refbank.banks.contributions import read_contribution
 from refbank.banks.history import create_table
 from refbank.banks.row_changes import replay_row_changes
-from refbank.banks.shards import load_shard
+from refbank.banks.shards import find_corrupt_rows, load_shard
 from refbank.banks.store import PartTypeStore, iterate_chain
 from refbank.banks.vector_reader import VectorReader
 from refbank.errors import InvalidInputError
@@ -207,15 +207,8 @@ class _Verifier:
             for ids in self._iterate_batches(np.intersect1d(shard_ids[-1], row_ids, True)):
                 vectors = self._reader.read_vectors(ids)
                 is_misplaced = router.route_patches(vectors)[1][:, shard] > 0
-                is_altered = (index.get_vectors(ids) != vectors).any(axis=1)
-                # Under an upper bound of 0, a row is found only if all its stored bounds hold.
-                distances, _ = search_indexes(
-                    [index],
-                    vectors,
-                    upper_bounds=np.zeros(len(ids)),
-                    thread_count=self._thread_count,
-                )
-                error_count += int(np.count_nonzero(is_misplaced | is_altered | (distances != 0)))
+                is_corrupt = find_corrupt_rows(index, ids, vectors, self._thread_count)
+                error_count += int(np.count_nonzero(is_misplaced | is_corrupt))
         is_complete = np.array_equal(np.sort(np.concatenate(shard_ids)), row_ids)
         detail = (
             f"{len(layouts)} shards hold {'exactly' if is_complete else 'other rows than'} the "

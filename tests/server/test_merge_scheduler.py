@@ -11,7 +11,7 @@ from refbank.errors import UnavailableError
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
-from refbank.server.merging import scheduler
+from refbank.server.merging import decisions, scheduler
 from refbank.server.merging.publication import Publication
 
 
@@ -93,9 +93,6 @@ async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatc
     assert healthy < first < second
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the replication of a draft has no deadline"
-)
 def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes, monkeypatch):
     node, is_replicating, offset_seconds = nodes[0], asyncio.Event(), 0.0
     call_peer, read_clock = node.call_peer, time.monotonic
@@ -123,3 +120,56 @@ def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes,
         assert merge.done()
 
     asyncio.run(run_merge())
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("earlier_attempt", [{"merger_ids": {"1"}}, {"failure_count": 1}])
+async def test_a_later_attempt_publishes_however_slow_the_links_are(
+    nodes, monkeypatch, earlier_attempt
+):
+    node, compute_timeout = nodes[0], decisions.compute_replication_timeout
+    monkeypatch.setattr(
+        decisions, "compute_replication_timeout", lambda *values: compute_timeout(*values) and 0.0
+    )
+    await node.submit_rows(1)
+    call_peer, may_finish = node.call_peer, asyncio.Event()
+
+    async def call_peer_slowly(*arguments, **options):
+        await may_finish.wait()
+        return await call_peer(*arguments, **options)
+
+    node.call_peer, node._backlog.pending["p"] = call_peer_slowly, PendingWork(0)
+    with pytest.raises(UnavailableError, match="timeout"):
+        await node.publish_version()
+    may_finish.set()
+    node._backlog.pending["p"] = PendingWork(0, **earlier_attempt)
+    assert (await node.publish_version()).version == 1
+
+
+@pytest.mark.timeout(60)
+async def test_a_fetch_from_a_slow_merger_does_not_delay_one_from_its_successor(nodes):
+    digest, fetcher = nodes[1].write_rows(1), nodes[2].archive.fetcher
+
+    async def download_blob(member, digest, _):
+        if member.node_id == "0":
+            await asyncio.Event().wait()
+        nodes[2].blobs.write(nodes[1].blobs.read_chunks(digest))
+
+    fetcher.local_sources, fetcher._download = [], download_blob
+    nodes[2].list_writable, nodes[2].watch_call = list, lambda _, call: call
+    slow_fetch = fetcher.start_fetch(digest, "0")
+    assert fetcher.start_fetch(digest) is fetcher.start_fetch(digest, "0") is slow_fetch
+    await fetcher.fetch_blobs([digest], "1")
+    assert digest in nodes[2].blobs
+
+
+async def test_a_part_type_whose_inputs_cannot_be_fetched_gets_a_backoff(nodes, monkeypatch):
+    await nodes[0].submit_rows(1)
+    merges, work = await create_scheduler(nodes[0])
+    now = time.monotonic() + 1000
+    monkeypatch.setattr(scheduler, "time", SimpleNamespace(monotonic=lambda: now))
+    nodes[0].archive.fetcher.fetch_blobs = AsyncMock(side_effect=OSError("read error"))
+    assert merges._should_start("p", work, {})
+    with pytest.raises(OSError, match="read error"):
+        await merges._run_merge("p", work)
+    assert not merges._should_start("p", work, {})

@@ -49,12 +49,13 @@ def find_corrupt_rows(
     index: ExactIndex, row_ids: VectorIds, vectors: Vectors, thread_count: int
 ) -> NDArray[np.bool_]:
     """Return which of the rows `index` has altered, or does not find in a search."""
-    is_altered: NDArray[np.bool_] = (index.get_vectors(row_ids) != vectors).any(axis=1)
+    is_altered = (index.get_vectors(row_ids) != vectors).any(axis=1)
     # Under an upper bound of 0, a row is found only if all its stored bounds hold.
     distances, _ = search_indexes(
         [index], vectors, upper_bounds=np.zeros(len(row_ids)), thread_count=thread_count
     )
-    return np.logical_or(is_altered, distances != 0)
+    is_corrupt: NDArray[np.bool_] = is_altered | (distances != 0)
+    return is_corrupt
 
 
 def encode_base(index: ExactIndex, sample_ids: VectorIds | None) -> list[bytes | memoryview]:

@@ -45,6 +45,7 @@ class BlobFetcher:
         self._part_type, self._blobs, self._downloader = part_type, blobs, downloader
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._transfers = SingleFlight()
+        self._source_ids: dict[asyncio.Task[None], str | None] = {}  # of the running fetches
         self.local_sources: list[BlobStore] = []  # of stopped nodes on this machine; asked first
         # Outside the storage group's sites, transfers resume and can be read while they arrive.
         self.downloads: dict[str, Download] = {}
@@ -53,13 +54,19 @@ class BlobFetcher:
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
 
     def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
-        """Return the one task that fetches `digest`. `progress` is notified when it has ended."""
+        """Return the task that fetches `digest`. `progress` is notified when it has ended."""
         key = f"fetch of {digest}"
+        running = self._transfers.tasks.get(key)
+        # Two mergers' drafts can share a blob, and the first one's link may be very slow.
+        has_other_source = running and source_id not in (None, self._source_ids.get(running))
+        if has_other_source and not self._list_plant_nodes():
+            key += f" from {source_id}"
         if key not in self._transfers.tasks:
             fetch = functools.partial(self._fetch_blob, digest, source_id)
-            self._transfers.start_task(key, fetch).add_done_callback(
-                lambda _: self.progress.notify()
-            )
+            task = self._transfers.start_task(key, fetch)
+            self._source_ids[task] = source_id
+            task.add_done_callback(self._source_ids.pop)
+            task.add_done_callback(lambda _: self.progress.notify())
         return self._transfers.tasks[key]
 
     async def install_pack(self, digest: str, source_id: str | None = None) -> None:

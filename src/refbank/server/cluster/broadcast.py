@@ -21,11 +21,12 @@ async def call_until_enough(
     call: Callable[[Member], Awaitable[object]],
     is_enough: Callable[[list[Member]], bool],
     awaited_members: Collection[Member] = (),
+    timeout_seconds: float | None = None,
 ) -> None:
     """Return once `is_enough(succeeded members)`, or raise UnavailableError.
 
     Live `awaited_members` that can write then get as long again to finish. Other calls go on in
-    the background.
+    the background. `timeout_seconds` does not include the wait for `awaited_members`.
     """
     succeeded: list[Member] = []
     failures: list[str] = []
@@ -40,12 +41,16 @@ async def call_until_enough(
     started_at = time.monotonic()
     tasks = {member: start_background_task(call_member(member), activity) for member in members}
     pending = set(tasks.values())
-    while not is_enough(succeeded):
-        if not pending:
-            raise UnavailableError(f"{activity} reached too few nodes ({'; '.join(failures)})")
-        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            while pending and not is_enough(succeeded):
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+    except TimeoutError:
+        failures.append(f"timeout after {timeout_seconds:.0f} s")
+    if not is_enough(succeeded):
+        raise UnavailableError(f"{activity} reached too few nodes ({'; '.join(failures)})")
     if stragglers := [
         tasks[m] for m in awaited_members if (s := peers.get_state(m)) and s.can_write
     ]:
-        timeout_seconds = max(_MIN_STRAGGLER_SECONDS, time.monotonic() - started_at)
-        await asyncio.wait(stragglers, timeout=timeout_seconds)
+        straggler_seconds = max(_MIN_STRAGGLER_SECONDS, time.monotonic() - started_at)
+        await asyncio.wait(stragglers, timeout=straggler_seconds)

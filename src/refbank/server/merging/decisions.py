@@ -35,6 +35,8 @@ _RESTART_SECONDS = 10.0  # to start a worker and load the bank
 _MAX_REPEATED_SECONDS = 60.0
 _MAX_UNPROFITABLE_RESTART_COUNT = 3
 
+_MIN_REPLICATION_TIMEOUT_SECONDS = 180.0
+
 _MIN_MEASURED_SECONDS = 20.0
 _FIXED_MERGE_SECONDS = 60.0
 
@@ -122,6 +124,19 @@ class Progress:
 def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:
     """Shipping a draft is wasted if much more input has already arrived."""
     return unmerged_row_count <= draft_row_count / 8
+
+
+def compute_replication_timeout(
+    merge_seconds: float, merger_count: int, group_size: int
+) -> float | None:
+    """Return how long a majority may take to fetch the draft before another node merges instead.
+
+    `merger_count` nodes, this one included, have held the version's lease. Unless the others are
+    a majority, every commit needs one of their links, so there is no timeout.
+    """
+    if not is_majority(group_size - merger_count, group_size):
+        return None
+    return max(_MIN_REPLICATION_TIMEOUT_SECONDS, 2 * merge_seconds)
 
 
 def should_hold(progress: Progress, largest_station_seconds: float, now: float) -> bool:

@@ -171,7 +171,7 @@ class Publication:
                 trigger_failpoint("publish-after-merge")
                 unmerged = await self._read_unmerged()
                 if decisions.should_distribute(draft.row_count, unmerged.row_count):
-                    reset_keys = await self._distribute_draft(draft)
+                    reset_keys = await self._distribute_draft(draft, time.monotonic() - started_at)
                     elapsed_seconds = time.monotonic() - started_at
                     if await self._commit_draft(draft, snapshot, reset_keys, elapsed_seconds):
                         return
@@ -534,12 +534,18 @@ class Publication:
         await archive.collector.protect_blobs(draft.list_blobs(), self._head_version)
         return draft
 
-    async def _distribute_draft(self, draft: Manifest) -> list[str]:
+    async def _distribute_draft(self, draft: Manifest, merge_seconds: float) -> list[str]:
         """Return the result of `Archive.replicate_blobs`."""
         self.merge_progress = create_progress("replicating")
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
+        work, timeout_seconds = self._backlog.pending.get(self._name), None
+        if work and not work.failure_count:  # Otherwise the other nodes have had their turn.
+            merger_ids = work.merger_ids | {self._archive.coordinator.peers.member.node_id}
+            timeout_seconds = decisions.compute_replication_timeout(
+                merge_seconds, len(merger_ids), len(self._archive.list_group())
+            )
         reset_keys = await self._archive.replicate_blobs(
-            digests, self._head_version, wait_for_all=True
+            digests, self._head_version, wait_for_all=True, timeout_seconds=timeout_seconds
         )
         self._log_step("replicated a draft")
         trigger_failpoint("publish-after-replication")

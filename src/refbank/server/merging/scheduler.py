@@ -121,8 +121,13 @@ class MergeScheduler:
                 ) from None
 
     async def _run_merge(self, name: str, work: PendingWork) -> None:
-        replaced, archive = work.lease, await self._archives.open_archive(name)
-        await self._fetch_inputs(archive, work)
+        replaced = work.lease
+        try:
+            archive = await self._archives.open_archive(name)
+            await self._fetch_inputs(archive, work)
+        except Exception:  # Without a backoff, it would take the one start of every poll.
+            _record_failure(work)
+            raise
         if self._backlog.pending.get(name) is not work:  # Another node has published it.
             return
         lease = Lease(archive.coordinator, name)
@@ -157,8 +162,10 @@ class MergeScheduler:
             self._services.space.release_space(name, "merge")
             await lease.release()
             if has_failed:
-                work.failure_count += 1  # The fault may be local, so the other nodes go first.
-                work.retry_seconds = min(
-                    2 * work.retry_seconds or _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS
-                )
-                work.retry_at = time.monotonic() + work.retry_seconds
+                _record_failure(work)
+
+
+def _record_failure(work: PendingWork) -> None:
+    work.failure_count += 1  # The fault may be local, so the other nodes go first.
+    work.retry_seconds = min(2 * work.retry_seconds or _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
+    work.retry_at = time.monotonic() + work.retry_seconds

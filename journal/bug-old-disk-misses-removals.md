@@ -25,3 +25,10 @@ still returns during an outage; only that disk knows of it until the next sync.
 **Tests.** `test_old_disk_learns_of_a_removal_from_a_held_upload` and
 `test_old_disk_does_not_send_a_batch_that_was_withdrawn_before_its_upload` in
 tests/station/test_removals.py.
+
+**A withdrawal during an outage has no fix.** Take an image of the disk after an approval. In one run,
+the station then withdraws the batch while it reaches no node; in the other, it does nothing. Then the
+disk returns to the image. The disk and the cluster are now the same in both runs, so the next sync
+does the same, and in the second it must send the confirmed approval. Refusing withdrawals during an
+outage would only leave the batch to be sent from an intact disk too. The expected failure is
+`test_old_disk_does_not_send_a_batch_that_was_withdrawn_in_an_outage`, in the same file.

@@ -9,10 +9,17 @@ station's next sync. The station resent the upload, and got a receipt.
 such as a later retraction or the station's sum of outliers.
 
 **Fix.** A station marks the resend of an upload that it knew as held, and the cluster holds it again.
+The response that names the hold can be lost, so the station stores the cluster's ID before it sends,
+and also marks an upload that another cluster has not answered.
 
 **Cost.** One header, which older nodes ignore. An upload that had been approved without the
-station's knowledge needs a second approval. A station that never learned of the hold cannot mark it.
+station's knowledge needs a second approval. One more write at the station for each upload. A healthy
+upload that was in flight when the cluster was lost awaits a review, and so do that station's later
+ones: the station cannot tell it from a rejected one.
+
+**What remains.** A recovery keeps the cluster's ID, so an unanswered upload whose rejection a recovery
+has lost is only screened again. So is that of a station before 0.5.0.
 
 **Test.** `test_a_rejected_upload_is_held_again_after_a_restore` in `tests/station/test_restores.py`.
-The open case has the expected failure
+The lost response has
 `test_a_rejected_upload_stays_unpublished_after_a_restore_if_its_response_was_lost`.

@@ -256,6 +256,38 @@ def test_unsigned_removals_and_those_of_another_part_type_are_ignored(clientless
     assert client.check_signed_removals(other, signed).outcome == "ignored"
 
 
+@pytest.mark.parametrize("evidence", ["running station", "reopened station", "old disk"])
+def test_a_lost_deletion_with_a_surviving_copy_prevents_resends(
+    clientless_line, clusters, evidence
+):
+    line = clientless_line
+    clusters.run_command("backup", "without")
+    line.part_type += "-later"
+    line.create_part_type()
+    clusters.sync_station(patches=line.sample_patches(5))
+    clusters.run_command("backup", "with")
+    with clusters.open_station() as station:
+        if evidence == "running station":
+            line.client.delete_part_type(line.part_type)
+            with pytest.raises(errors.NotFoundError):
+                station.sync_contributions()
+    if evidence != "running station":
+        line.client.delete_part_type(line.part_type)
+    if evidence == "reopened station":
+        with pytest.raises(errors.NotFoundError):
+            clusters.open_station()
+    catalog_path = clusters._cluster.get_data_directory(0) / "catalog"
+    line.wait_until(lambda: b"catalog/tombstones/" in catalog_path.read_bytes())
+    clusters.restore_backup("without", has_old_disk=evidence == "old disk")
+    line.create_part_type()
+    with pytest.raises(errors.NotFoundError, match="new state_directory"):
+        clusters.sync_station()
+    assert line.client.list_station_changes(line.part_type, "s1", after_version=0) == []
+    if evidence == "running station":  # A backup from before the deletion undoes it.
+        clusters.restore_backup("with")
+        assert clusters.sync_station(patches=line.sample_patches(1, offset=3))
+
+
 def test_a_plant_node_repeats_a_lost_retraction(clientless_line, tmp_path):
     def run_command(*arguments):
         options = [tmp_path / "backup", "--config", cluster.client_config_path]

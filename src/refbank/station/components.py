@@ -15,6 +15,8 @@ from refbank.client.sync_client import Client
 from refbank.errors import (
     AuthenticationError,
     ForeignClusterError,
+    NotFoundError,
+    RefbankError,
     UnavailableError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
@@ -26,6 +28,7 @@ from refbank.station.contributions.approvals import Approvals
 from refbank.station.contributions.dimensions import adopt_dimension
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
+from refbank.station.deletion_record import DeletionRecord
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.inspector import Inspector
@@ -74,7 +77,8 @@ class Components:
             self._floor = VersionFloor(directory / "floor")
             stack.callback(self._floor.close)
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
-            type_binding = PartTypeBinding(self.database, client)
+            deletion = DeletionRecord(directory, client)
+            type_binding = PartTypeBinding(self.database, client, deletion)
             stack.callback(type_binding.close)
             self.bank = PartTypeClient(
                 client,
@@ -86,7 +90,9 @@ class Components:
             )
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
             stack.callback(self.binding.close)
-            self._heads = HeadTracker(directory, client, part_type, station_id, self.binding)
+            self._heads = HeadTracker(
+                directory, client, part_type, station_id, self.binding, deletion
+            )
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)
             self.bank = dataclasses.replace(self.bank, scorer=self.paths)
@@ -214,6 +220,10 @@ class Components:
             logger.error("%s", error)
             self.synchronizer.last_error = error
             return
+        except NotFoundError:
+            with contextlib.suppress(RefbankError):
+                self._heads.check_history(OPEN_TIMEOUT_SECONDS)  # which records a deletion
+            raise
         except UnavailableError as error:
             logger.info("the station opens without the cluster's head: %s", error)
             self.opening_check.record_failure(error)

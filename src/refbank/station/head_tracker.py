@@ -21,6 +21,7 @@ from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.replication.removal_log import REMOVALS_DIRECTORY_NAME, RemovalLog
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.deletion_record import DeletionRecord
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -65,9 +66,10 @@ class HeadTracker:
         part_type: str,
         station_id: str,
         binding: ClusterBinding,
+        deletion: DeletionRecord,
     ) -> None:
         self._client, self._part_type = client, part_type
-        self._binding = binding
+        self._binding, self._deletion = binding, deletion
         self.retractions = RetractionLog(directory, client, part_type, station_id)
         self._removals = RemovalLog(directory / REMOVALS_DIRECTORY_NAME)
         self._can_check_removals = True
@@ -196,8 +198,10 @@ class HeadTracker:
             version, previous_digest = self._adopted
             try:
                 self._record_head(version, previous_digest, timeout_seconds)
-                with contextlib.suppress(NotFoundError):  # from a node of release 0.3.0
+                try:
                     self._check_heads(timeout_seconds)
+                except NotFoundError:  # The part type is deleted, or the node is of release 0.3.0.
+                    self._record_deletion()
                 self._present_removals(timeout_seconds)
             except Exception:
                 self._needs_check = True  # Snapshots are restored during an outage.
@@ -205,6 +209,11 @@ class HeadTracker:
             finally:
                 self._release_version(version)
             self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
+
+    def _record_deletion(self) -> None:
+        for head in map(read_statement, self._heads[-1:]):
+            if get_cluster_id(head.cluster) == get_cluster_id(self._binding.identity):
+                self._deletion.record_deletion(head)
 
     def _present_removals(self, timeout_seconds: float) -> None:
         try:

@@ -9,14 +9,15 @@ from refbank.errors import NotFoundError
 from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import is_lost_id
 from refbank.station.database import Database
+from refbank.station.deletion_record import DeletionRecord
 from refbank.station.disk_worker import DiskWorker
 
 
 class PartTypeBinding:
     """Thread-safe. Every score and upload names `part_type_id`, and the nodes refuse another."""
 
-    def __init__(self, database: Database, client: Client) -> None:
-        self._database, self._client = database, client
+    def __init__(self, database: Database, client: Client, deletion: DeletionRecord) -> None:
+        self._database, self._client, self._deletion = database, client, deletion
         properties = database.read_properties()
         self._name, self._is_unbound = properties.part_type, properties.is_part_type_unbound
         self.part_type_id = properties.part_type_id or self._name
@@ -65,6 +66,8 @@ class PartTypeBinding:
                 lambda: self._store_id(part_type.part_type_id), timeout_seconds
             )
             return part_type
-        return self._client.get_part_type(
+        part_type = self._client.get_part_type(
             self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
         )
+        self._deletion.check_part_type(timeout_seconds)
+        return part_type

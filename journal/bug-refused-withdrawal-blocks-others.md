@@ -20,3 +20,7 @@ versions.
 
 **Tests.** `test_batch_beyond_the_withdrawal_limit_is_refused_without_a_change` and
 `test_refused_withdrawal_delays_no_other` in tests/station/test_removals.py.
+
+**Overload.** A tester read that the `OverloadedError` of a large withdrawal counted as an outage, so
+each sync skipped the small ones that the cluster would accept. The second test shows it. Only the
+refused request now waits for the next sync. Each such request can take one timeout per sync.

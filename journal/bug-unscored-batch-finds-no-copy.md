@@ -21,3 +21,8 @@ version sent 12 of 12 copies, after an outage and on a replacement PC. That sync
 retraction that empties the bank gave every row a novelty of 0, so only equal patches counted as
 copies; its other rows now stand in for the bank. The tests are
 `test_retraction_of_unscored_rows_quarantines_their_copy` and the one after it.
+
+**A failed request.** The same tester read that a sync still uploads if the withdrawal's own request
+fails. The first test shows that with `error_type`. While a request is delayed and a search is
+provisional, the sync now stops at the first new upload with a batch from before the withdrawal.
+Later uploads wait behind it. A permanent refusal stops none, since only a retraction ends it.

@@ -25,3 +25,10 @@ all patch states once.
 
 **Tests.** `test_withdrawal_of_a_variants_first_part_spares_its_later_parts` and
 `test_batch_with_corrupt_patches_is_listed` in tests/station/test_removals.py.
+
+**The false suspects have no safe fix.** The narrow radius was later tried for sent batches too. The
+tester's case still listed all 11, and four sent parts of a wrong product were no longer listed. A good
+variant and a wrong product give the station the same arrays and calls, and in both the sent batches
+keep the withdrawn part passing. A false suspect costs a look at an image, and a missed one passes
+defects. `test_sent_parts_of_a_novel_product_are_suspect_only_if_it_is_wrong` runs both readings, the
+good variant as an expected failure.

@@ -21,3 +21,4 @@ A tester of the fixes added these:
 | A replacement PC reorders rows that were withdrawn from a held upload | By the code, [the same rule](bug-reapproved-parts-dropped.md) as for a rejection prevents it |
 | Uploads proceed after a provisional copy search | First judged harmless, wrongly. [Fixed](bug-unscored-batch-finds-no-copy.md) |
 | `withdraw_batch` ignores an orphan | Fixed: restoring it appends the withdrawal too. `test_an_orphan_is_restored_without_a_batch_that_was_withdrawn_meanwhile` |
+| The screen for copies holds a healthy upload if its search of the bank fails | Not changed. `benchmarks/removed_copies.py` omits that search, so [its rates](bug-removed-defect-returns-through-a-copy.md) are those of a failed one: 3 of 300, all with at most 4 live images. A copy of removed rows that an administrator approved long ago may also be held again. A hold is listed and loses nothing, while accepting unchecked would publish defects |

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import shutil
 import sqlite3
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -132,6 +133,27 @@ def test_withdrawal_of_a_variants_first_part_spares_its_later_parts(line):
         assert station.get_state().incomplete_batch_ids == batch_ids[7:]
 
 
+@pytest.mark.parametrize(
+    "is_wrong_product",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a wrong product has the same features"
+            ),
+        ),
+    ],
+)
+def test_sent_parts_of_a_novel_product_are_suspect_only_if_it_is_wrong(line, is_wrong_product):
+    with line.open_station() as station:
+        batch_ids = [station.add_approved_patches(create_part(seed) + 3) for seed in range(5)]
+        line.sync_station(station)
+        station.withdraw_batch(batch_ids[0])
+        line.settle_stations(station)
+        assert station.get_state().suspect_batch_ids == (batch_ids[1:] if is_wrong_product else [])
+
+
 def test_rows_keep_their_origin_when_their_batch_is_evicted_before_the_upload(line):
     parts = [create_part(seed) for seed in range(5)]
     with line.open_station(disk_budget_bytes=SMALL_BUDGET_BYTES) as station:
@@ -196,7 +218,10 @@ def test_withdrawal_of_an_evicted_batch_quarantines_its_copy(line):
         assert station.get_state().incomplete_batch_ids == [copy_id]
 
 
-def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(line, monkeypatch):
+@pytest.mark.parametrize("error_type", [None, errors.UnavailableError, errors.OverloadedError])
+def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(
+    line, monkeypatch, error_type
+):
     def fail_request(*_, **__):
         raise errors.UnavailableError("no node answered")
 
@@ -214,7 +239,15 @@ def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(
             assert station.sync_contributions() == []
         line.sync_station(station)
         copy_id = station.add_approved_patches(copy)
-        station.withdraw_batch(batch_id)
+        if error_type is None:
+            station.withdraw_batch(batch_id)
+        else:
+            with monkeypatch.context() as patch:
+                patch.setattr(line.client, "withdraw_rows", Mock(side_effect=error_type("refused")))
+                with pytest.raises(errors.UnavailableError):
+                    station.withdraw_batch(batch_id)
+                station.sync_contributions()
+                assert station.get_state().last_sync_error == "refused"
         line.settle_stations(station)
         assert count_bank_rows(line, part, copy) == [0, 0]
         assert station.get_state().incomplete_batch_ids == [copy_id]
@@ -522,12 +555,13 @@ def test_batch_beyond_the_withdrawal_limit_is_refused_without_a_change(line, mon
     assert state.withdrawn_batch_ids == state.quarantined_batch_ids == []
 
 
-def test_refused_withdrawal_delays_no_other(line, monkeypatch):
+@pytest.mark.parametrize("error_type", [errors.InvalidInputError, errors.OverloadedError])
+def test_refused_withdrawal_delays_no_other(line, monkeypatch, error_type):
     parts, withdraw_rows = [create_part(0), create_part(1)], line.client.withdraw_rows
 
     def refuse_first_batch(*arguments, approval, **options):
         if approval.batch_id == batch_ids[0]:
-            raise errors.InvalidInputError("too many rows")
+            raise error_type("too many rows")
         return withdraw_rows(*arguments, approval=approval, **options)
 
     monkeypatch.setattr(line.client, "withdraw_rows", refuse_first_batch)

@@ -53,6 +53,7 @@ class CopySearch:
         self._ledger, self._outbox = ledger, Outbox(database)
         self._searched_keys: set[int | str] = set()
         self._waits_for_publication = False
+        self.last_unchecked_batch_id = 0  # A provisional search may miss copies up to this batch.
 
     def _download_rows(
         self, rows: _WithdrawnRows, digest: str, is_selected: Callable[[Withdrawal], bool]
@@ -124,11 +125,14 @@ class CopySearch:
                 np.concatenate(rows.vectors), np.concatenate(rows.stored_distances), last_batch_id
             )
             self._searched_keys.add(key)
+        if not rows.is_final:
+            self.last_unchecked_batch_id = max(self.last_unchecked_batch_id, last_batch_id)
         return rows.is_final
 
     def mark_copies(self, *, wait_for_publication: bool = False) -> None:
         """No new row may be uploaded before this has returned with `wait_for_publication`."""
         run_query, self._waits_for_publication = self._database.run_query, wait_for_publication
+        self.last_unchecked_batch_id = 0
         for batch_id, last_batch_id in run_query(
             "SELECT batch_id, last_batch_id FROM withdrawals WHERE has_marked_copies != TRUE"
         ):

@@ -321,6 +321,12 @@ class Delivery:
         is_blocked = self._is_review_quota_full and entry.receipt_signature is None
         return entry.is_unsent() and not is_blocked
 
+    def _awaits_copy_search(self, entry: OutboxEntry) -> bool:
+        """Until the cluster accepts a withdrawal, its rows in the bank may hide their copies."""
+        last_batch_id = self.copy_search.last_unchecked_batch_id
+        is_unchecked = entry.has_new_rows() and any(0 < i <= last_batch_id for i in entry.batch_ids)
+        return is_unchecked and self.withdrawals.has_delayed_requests()
+
     def send_entries(self) -> None:
         """Send the unsent entries, oldest first, without their quarantined rows."""
         for listed_entry in filter(self._is_due, self._outbox.list_entries()):
@@ -329,4 +335,6 @@ class Delivery:
             self._refresh_ledger()
             self._apply_removals()
             if self._is_due(entry := self._outbox.read_entry(listed_entry.entry_id)):
+                if self._awaits_copy_search(entry):
+                    return
                 self._send_entry(entry)

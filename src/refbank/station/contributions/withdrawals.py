@@ -8,12 +8,18 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 
 import msgspec
 import numpy as np
 
-from refbank.errors import InvalidInputError, NotFoundError, RefbankError, UnavailableError
+from refbank.errors import (
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_ROW_COUNT, RowSelection, WithdrawalResult
@@ -61,8 +67,13 @@ class BatchWithdrawals:
         self._database, self._reference_set, self._bank = database, reference_set, bank
         self._ledger, self._log, self._outbox = ledger, log, Outbox(database)
         self._foreign = ForeignContributions(database, reference_set)
-        self.error: RefbankError | None = None  # It delays withdrawals, but not uploads.
+        self.error: RefbankError | None = None  # It does not end the sync.
         self._is_cluster_unavailable = False
+        self._overloaded_keys: set[Hashable] = set()  # of requests that wait for the next sync
+
+    def has_delayed_requests(self) -> bool:
+        """Return whether a request has failed that a later sync can complete."""
+        return self._is_cluster_unavailable or bool(self._overloaded_keys)
 
     def require_upgrade(self, purpose: str) -> None:
         self.error = UnavailableError(f"upgrade every node to 0.5.0 or later to {purpose}")
@@ -257,13 +268,20 @@ class BatchWithdrawals:
                 if batch_id is None or others:
                     self._record_rows(digest, item, others)
 
+    def _may_send(self, key: Hashable) -> bool:
+        return not self._is_cluster_unavailable and key not in self._overloaded_keys
+
     @contextlib.contextmanager
-    def _record_failure(self) -> Iterator[None]:
+    def _record_failure(self, key: Hashable) -> Iterator[None]:
         try:
             yield
         except RefbankError as error:
             logger.error("a withdrawal is not recorded, and the next sync repeats it: %s", error)
-            self.error, self._is_cluster_unavailable = error, isinstance(error, UnavailableError)
+            self.error = error
+            if isinstance(error, OverloadedError):  # The cluster may accept a smaller withdrawal.
+                self._overloaded_keys.add(key)
+            elif isinstance(error, UnavailableError):
+                self._is_cluster_unavailable = True
 
     def complete_withdrawals(self) -> bool:
         """Send what the cluster still lacks, and return whether it has accepted a batch.
@@ -279,20 +297,21 @@ class BatchWithdrawals:
                 self._store_completion(entry, batch_id, is_done)
                 if not is_done and not (record and record.retracted_version):
                     due[digest] = entry
-            if due and not self._is_cluster_unavailable:
-                with self._record_failure():
+            if due and self._may_send(batch_id):
+                with self._record_failure(batch_id):
                     self._send_withdrawal(batch_id, due)
                     has_sent = True
         known = _merge_withdrawals(self._log.withdrawals, list_row_withdrawals(self._database))
         bank, records = self._bank, self._ledger.records
         for digest in known.keys() & records.keys():
             for item in known[digest]:
-                if not self._is_cluster_unavailable:
-                    with self._record_failure():
+                if self._may_send(item.withdrawal_id):
+                    with self._record_failure(item.withdrawal_id):
                         repeat_withdrawal(bank.client, records[digest], item, bank.timeout_seconds)
         newest_ids = list(list_withdrawn_batches(self._database))[-_ANNOUNCED_BATCH_COUNT:]
-        with self._record_failure(), contextlib.suppress(NotFoundError):  # from an older node
-            for batch_id in () if self._is_cluster_unavailable else newest_ids:
+        key = "announcements"
+        with self._record_failure(key), contextlib.suppress(NotFoundError):  # from an older node
+            for batch_id in newest_ids if self._may_send(key) else ():
                 self.announce_batch(batch_id)
         return has_sent
 

@@ -38,3 +38,9 @@ restore had lost the covering row, which no version lists as removed, and a late
 pass. The station now also scores the version in question if the cover's own version no longer exists. That
 costs one more request when the covering rows change across skipped versions:
 `test_an_override_ends_if_a_restore_has_lost_the_covering_row`.
+
+**After the threshold rose,** as a tester of these fixes read, an override could store no rows, because it
+stored only those that the guard names for a retraction. The loss of a row that was merely nearer then went
+unnoticed. It now stores the nearest row of each sampled patch, so it may ask the cluster more often:
+`test_an_override_after_a_risen_threshold_ends_on_a_skipped_version`. A skipped version is judged by the
+current threshold, since the station never had another one for it.

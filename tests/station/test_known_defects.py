@@ -197,6 +197,24 @@ def test_an_override_ends_if_the_defect_failed_on_a_version_that_was_skipped(sce
         assert not reopened.get_state().known_defects[0].is_overridden
 
 
+def test_an_override_after_a_risen_threshold_ends_on_a_skipped_version(scene, line, station):
+    nearer_row = scene.defect[:1].copy()
+    nearer_row[0, 2] = 0.2
+    receipt = scene.submit_vectors(station, nearer_row)
+    parts = [scene.normal.copy() for _ in range(9)]
+    parts[0][0, 3] += 0.4  # The defect scores 0.3 with `nearer_row`, and 0.5 without it.
+    station.calibrate_threshold(parts, 0.1, exclude_outliers=False)
+    assert "review the recent contributions" in station.inspect_part(scene.normal).reason
+    station.override_known_defect("scratch-17")
+    assert station.inspect_part(scene.normal).outcome == "pass"
+    station.close()
+    line.retract_contribution(receipt)
+    line.publish_vectors(nearer_row)
+    with scene.open_station() as reopened:
+        assert reopened.inspect_part(scene.normal).outcome == "not_inspected"
+        line.wait_until(lambda: reopened.get_state().blocking_defect_ids)
+
+
 def test_an_override_lasts_while_another_contribution_has_covered_the_defect(scene, line, station):
     receipt = scene.submit_vectors(station, scene.defect)
     station.override_known_defect("scratch-17")

@@ -33,6 +33,14 @@ def find_cover(defect: KnownDefect, result: ScoreResult, threshold: float) -> Co
     return Cover(result.version, [*dict.fromkeys(result.vector_ids[is_covered].tolist())])
 
 
+def find_nearest_rows(result: ScoreResult) -> Cover:
+    """Return the rows that an override depends on, including those that `find_cover` omits.
+
+    While all of them are in the bank, no distance of the defect's sample exceeds that in `result`.
+    """
+    return Cover(result.version, [*dict.fromkeys(result.vector_ids.tolist())])
+
+
 class CoverTracer:
     """Asks the cluster about the rows of one version. Thread-safe.
 

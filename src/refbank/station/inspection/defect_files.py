@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 
 class Cover(msgspec.Struct, frozen=True):
-    """The bank rows that make a defect pass on one version; none if the threshold has risen."""
+    """Bank rows that make a defect pass on one version."""
 
     version: int
     vector_ids: list[int]

@@ -25,7 +25,7 @@ from refbank.protocol.call_options import Priority
 from refbank.protocol.scores import ScoreResult
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.disk_worker import DiskWorker
-from refbank.station.inspection.defect_covers import CoverTracer, find_cover
+from refbank.station.inspection.defect_covers import CoverTracer, find_cover, find_nearest_rows
 from refbank.station.inspection.defect_files import Cover, DefectFiles, KnownDefect, remove_override
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import KnownDefectState, Verdict
@@ -92,7 +92,7 @@ class KnownDefects:
             self._defects[defect_id] = stored and stored[0]
         self._scores: dict[str, dict[tuple[str, bytes], _Score]] = {}  # by the version's digest
         self._newest_version, self._passing = 0, dict[str, list[str]]()  # contribution IDs
-        self._covers: dict[str, Cover] = {}  # of the same defects
+        self._covers: dict[str, Cover] = {}  # the nearest rows of the same defects
         self._tracer = "", CoverTracer()  # with its version's digest
         self._unstored_ids: set[str] = set()  # of overrides; only for the disk's thread
         self._disk.submit(self._run_write, self._files.update_index)
@@ -298,7 +298,7 @@ class KnownDefects:
             if score is None or score > threshold:
                 return None
             result = bank.score_patches(defect.get_sample(), version=version, priority=priority)
-            return find_cover(defect, result, threshold)
+            return find_nearest_rows(result)
 
         has_gap = earlier is not None and tracer.has_gap(
             bank, earlier, cover, deadline, find_version_cover
@@ -324,11 +324,13 @@ class KnownDefects:
         """
         deadline = time.monotonic() + bank.timeout_seconds / 2 if priority == "live" else None
         defects, tracer = self._defects, self._get_tracer(version[1])
+        scores = self.find_passing(bank, version, threshold, priority)
         covers = {
             defect_id: find_cover(defect, score.sample_result, threshold)
-            for defect_id, score in self.find_passing(bank, version, threshold, priority).items()
+            for defect_id, score in scores.items()
             if (defect := self._defects.get(defect_id)) is not None
         }
+        nearest = {key: find_nearest_rows(scores[key].sample_result) for key in covers}
         if version[0] >= self._newest_version:
             for defect_id, score in self._score_samples(bank, version, priority).items():
                 has_failed = (score.exact_score or score.lower_bound) > max_threshold
@@ -336,14 +338,14 @@ class KnownDefects:
                     self._update_override(defect_id, defect, remove_override(defect))
         blocking_ids = {
             defect_id
-            for defect_id, cover in covers.items()
+            for defect_id, cover in nearest.items()
             if not self._check_override(bank, tracer, defect_id, cover, threshold, deadline)
         }
         passing = tracer.trace_covers(bank, covers, deadline)
         with self._lock:
             has_changed = version[0] >= self._newest_version and passing != self._passing
             if version[0] >= self._newest_version:
-                self._newest_version, self._passing, self._covers = version[0], passing, covers
+                self._newest_version, self._passing, self._covers = version[0], passing, nearest
         if has_changed:
             logger.warning("on version %d, these known defects pass: %s", version[0], passing)
             self._on_change()

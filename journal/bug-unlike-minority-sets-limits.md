@@ -42,3 +42,11 @@ of its patches and is otherwise typical, as with a varying mask. Both have an ex
 
 **Tests.** In `tests/station/test_accepted_parts.py`, `test_faulty_frames_set_no_limit`
 and `test_variants_of_over_a_tenth_are_no_minority`.
+
+**Several parts in one array.** The tester of the calibration read that three doubled arrays of 99 still
+raised the largest patch count, so such arrays passed. A new calibration now sets aside under a tenth of
+arrays whose count is a multiple of the usual ones (`test_recurring_arrays_of_several_parts_set_no_limit`).
+Other large variants stay accepted. In 40 simulated calibrations each, refusals for too many patches rose by
+at most 0.01 points with constant, uniform, exponential and log-normal counts, and with a good variant of
+twice the patches at 15% or 30%. With that variant at 5% of 99 parts, they rose from 0.65% to 4.65%; it is
+listed, and needs a larger share or `exclude_outliers=False`.

@@ -11,3 +11,4 @@ The independent testers of the station and of the clients listed these.
 | A NumPy timeout, `allow_other_station="false"`, a 2-D `memoryview` | [Fixed](bug-unchecked-station-arguments.md) |
 | An audit record that cannot be encoded blocks later ones | Ruled out by reading: `create_record` replaces surrogates in the reason, `part_id` must be printable and becomes a `str`, and the clock's value becomes a `float`. No other field comes from the caller |
 | A frame whose second half is a copy of its first passes | Ruled out for images: all 20 such tutorial plates were stopped with ResNet-50, and with DINOv2, and none had a repeated patch. A copy of synthetic patches does pass, since it is an array of good patches, like that of any earlier good part. A check for repeats would find no camera fault, and would refuse saturated backgrounds |
+| An import's duration has no bound with hundreds of removals | True by the code, and not changed or measured: it scores one version for each removal since the export, and each request has a timeout. [A limit of 12 lost the cap](bug-import-lifts-threshold-cap.md). The manual says to renew the export |

@@ -149,13 +149,22 @@ def test_rare_variants_with_other_patch_counts_pass(line, station, is_upgrade):
     if is_upgrade:
         store_calibration_of_release_0_4(line, station, parts)
     else:
-        assert station.calibrate_threshold(parts).outlier_indices == list(range(8))
+        assert station.calibrate_threshold(parts).outlier_indices == list(range(16))
         station.calibrate_threshold(parts, exclude_outliers=False)
         station.close()
     with line.open_station() as reopened:
         for current in iterate_lifecycle(line, reopened):
             for count, expected in [(150, "not_inspected"), (200, "pass"), (800, "pass")]:
                 assert current.inspect_part(sample_bank_rows(line, count)).outcome == expected
+
+
+@pytest.mark.parametrize(("patch_count", "is_variant"), [(800, False), (1200, False), (700, True)])
+def test_recurring_arrays_of_several_parts_set_no_limit(line, station, patch_count, is_variant):
+    parts = [*(line.sample_patches(patch_count) for _ in range(3)), *sample_parts(line, 96)]
+    outlier_indices = station.calibrate_threshold(parts, 0.05).outlier_indices
+    outcome = station.inspect_part(sample_bank_rows(line, patch_count)).outcome
+    assert outcome == ("pass" if is_variant else "not_inspected")
+    assert outlier_indices == ([] if is_variant else [0, 1, 2])
 
 
 def test_an_upgrade_lists_the_truncated_part_that_sets_no_limit(line, station):

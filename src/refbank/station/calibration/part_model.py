@@ -205,9 +205,19 @@ def _find_low_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     return np.asarray(counts < median / max_ratio)
 
 
+def _find_multiple_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
+    """Return a mask of the rare, large arrays whose patch count is that of several usual parts."""
+    counts = np.array([summary.patch_count for summary in summaries])
+    minority_count, median = int(_MAX_MINORITY_SHARE * len(counts)), np.median(counts)
+    low, high = np.sort(counts)[[minority_count, -1 - minority_count]]
+    max_ratio = max(_COUNT_RATIO, (high / median) ** _COUNT_RATIO_EXPONENT)
+    return np.asarray((counts > median * max_ratio) & (counts <= counts // low * high))
+
+
 def find_unlike_minority(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     """Return a mask of the unlike parts that may be numerous enough to widen a model's limits."""
     is_minority = np.zeros(len(summaries), np.bool_)
-    for find_parts in (_find_low_counts, _find_unlike_means, _find_low_spreads):
+    searches = _find_low_counts, _find_multiple_counts, _find_unlike_means, _find_low_spreads
+    for find_parts in searches:
         is_minority[~is_minority] = find_parts(list(itertools.compress(summaries, ~is_minority)))
     return is_minority

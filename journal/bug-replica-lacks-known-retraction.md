@@ -32,3 +32,9 @@ now accepts this one refusal, if its own scan of the newer version confirms the 
 **An empty bank.** An independent tester of the calibration retracted every contribution. A `"local"` station
 took the cluster's answer that the bank is empty for an outage, and passed the defect again. Only
 `UnavailableError` now counts as one (`test_a_stuck_local_replica_passes_nothing_once_every_row_is_retracted`).
+
+**Overload.** The same tester read that an overloaded cluster counted as an outage, and a test showed it for
+`"auto"` too (`test_an_overloaded_cluster_is_no_outage_for_a_failing_replica`). A replica whose updates fail
+now passes no part that the cluster has refused to score, at the cost of good parts. One that is still
+loading keeps judging: a large retraction sends all stations to the nodes at once, and would otherwise stop
+healthy lines. No answer within 2 s still counts as an outage, within the limit of 15 minutes.

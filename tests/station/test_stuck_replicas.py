@@ -113,6 +113,30 @@ def test_a_stuck_local_replica_passes_nothing_once_every_row_is_retracted(line, 
         assert verdict.outcome == "not_inspected" and "empty" in verdict.reason
 
 
+@pytest.mark.parametrize("scoring", ["local", "auto"])
+def test_an_overloaded_cluster_is_no_outage_for_a_failing_replica(
+    line, downloads, monkeypatch, scoring
+):
+    def refuse_part(*_):
+        raise errors.OverloadedError("the scoring queue is full")
+
+    station, part, receipt = open_with_approved_defect(line, scoring=scoring)
+    with station:
+        downloads.fault = "full"
+        monkeypatch.setattr(scoring_paths.ClusterScorer, "score_patches", refuse_part)
+        wait_for_notice(line, station, line.retract_contribution(receipt))
+        line.wait_until(lambda: station._components.paths.get_status().failing_since)
+        verdict = station.inspect_part(part)
+        assert verdict.outcome == "not_inspected" and "overloaded" in verdict.reason
+        assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
+
+
+def test_a_loading_replica_keeps_judging_while_the_cluster_is_overloaded():
+    verdict = SimpleNamespace(outcome="pass", version=1)
+    status = ReplicaStatus(version=1, retracted_version=2, behind_since=0.0)
+    assert freshness.check_overloaded_pass(verdict, status) is verdict
+
+
 def test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk(
     line, downloads, monkeypatch
 ):

@@ -24,6 +24,21 @@ def check_newer_failure(verdict: Verdict, result: ScoreResult, status: ReplicaSt
     return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
 
 
+def check_overloaded_pass(verdict: Verdict, status: ReplicaStatus) -> Verdict:
+    """Refuse a pass that an overloaded cluster could not check, if the replica's updates fail.
+
+    A replica that is still loading the retraction keeps judging, as in an outage.
+    """
+    lacks_retraction = (verdict.version or 0) < status.retracted_version
+    if verdict.outcome != "pass" or not lacks_retraction or status.failing_since is None:
+        return verdict
+    reason = (
+        f"the replica cannot load the retraction of version={status.retracted_version}, and the "
+        "cluster is overloaded; inspect the part again, and see get_state().replica_error"
+    )
+    return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+
+
 def check_freshness(
     verdict: Verdict,
     status: ReplicaStatus,

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
@@ -24,7 +24,11 @@ from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
-from refbank.station.inspection.freshness import check_freshness, check_newer_failure
+from refbank.station.inspection.freshness import (
+    check_freshness,
+    check_newer_failure,
+    check_overloaded_pass,
+)
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.scoring_paths import ScoringPaths
@@ -84,15 +88,20 @@ class Inspector:
         timeout_seconds: float,
     ) -> Verdict:
         failures: list[ScoreResult] = []  # not returned, because their floor could not be stored
+        overloaded_paths: set[ScoringPath] = set()
 
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
         ) -> Verdict:
             bank = dataclasses.replace(self.bank, scorer=scorer)
             while True:
-                judgment = self._judge_part(
-                    path, bank, part, top_count, above_threshold_only, options
-                )
+                try:
+                    judgment = self._judge_part(
+                        path, bank, part, top_count, above_threshold_only, options
+                    )
+                except OverloadedError:
+                    overloaded_paths.add(path)
+                    raise
                 if judgment is None:
                     continue
                 verdict, result = judgment
@@ -100,6 +109,8 @@ class Inspector:
                     failures.append(result)
                 elif failures:
                     verdict = check_newer_failure(verdict, failures[-1], self.paths.get_status())
+                elif "cluster" in overloaded_paths:
+                    verdict = check_overloaded_pass(verdict, self.paths.get_status())
                 elif verdict.outcome == "pass" and self.paths.mode == "local":
                     verdict = self._check_missing_retraction(verdict, part, options)
                 if self.floor.advance_version(
@@ -139,6 +150,8 @@ class Inspector:
         version = max(status.head_version or 0, status.retracted_version)
         try:
             result = bank.score_patches(part, version=version, top_count=1)
+        except OverloadedError:
+            return check_overloaded_pass(verdict, status)
         except UnavailableError:  # A replica bridges an outage.
             return verdict
         return check_newer_failure(verdict, result, status)

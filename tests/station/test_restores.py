@@ -544,11 +544,6 @@ def test_an_override_ends_if_a_restore_has_lost_the_covering_row(clientless_line
         line.wait_until(has_override_ended)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is published"),
-    reason="neither the backup nor the station has a record of the hold",
-)
 def test_a_rejected_upload_stays_unpublished_after_a_restore_if_its_response_was_lost(
     clientless_line, clusters, monkeypatch
 ):

@@ -139,7 +139,10 @@ class Screen:
     async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
         """Return the reason to hold the upload, or add its cost to the station's ScreeningState."""
         if upload.was_held:
-            return "it was held before a restore or a recovery, and may have been rejected"
+            return (
+                "it was held before a restore or a recovery, or its response was lost, and it "
+                "may have been rejected"
+            )
         if reason := await self._copy_screen.find_hold_reason(upload, vectors):
             return reason
         key = keys.format_screening_key(self._name, station_id := upload.station_id)

@@ -14,10 +14,12 @@ from refbank.errors import (
     ContributionRejectedError,
     HeldForReviewError,
     NotFoundError,
+    OverloadedError,
     ReviewError,
     ReviewQuotaError,
 )
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.reviews import StationReviews
@@ -251,6 +253,9 @@ class Delivery:
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:
         bank = self._bank
         origins = create_origins(self._reference_set, self._outbox, entry)
+        cluster_id = get_cluster_id(bank.client.get_cluster_identity())
+        entry.was_held |= entry.attempted_cluster_id not in (None, cluster_id)
+        self._record_attempt(entry, cluster_id)
         while True:
             if entry.is_cancelled:
                 self._renumber_entry(entry)
@@ -273,6 +278,14 @@ class Delivery:
             except ConflictError:  # The disk is old or new, and the sequence was used before.
                 self._renumber_entry(entry)
                 trigger_failpoint("station-after-renumbering")
+            except OverloadedError:  # A held upload would have raised ReviewError.
+                self._record_attempt(entry, None)
+                raise
+
+    def _record_attempt(self, entry: OutboxEntry, cluster_id: str | None) -> None:
+        if entry.attempted_cluster_id != cluster_id and not entry.was_acknowledged:
+            entry.attempted_cluster_id = cluster_id
+            self._outbox.write_entry(entry)
 
     def _renumber_entry(self, entry: OutboxEntry) -> None:
         entry.sequence = self._outbox.allocate_sequence(self.ledger.min_sequence)

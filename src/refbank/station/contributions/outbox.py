@@ -69,7 +69,8 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     withdrawn_batch_ids: list[int] = []  # whose rows the cluster has recorded as withdrawn
     copy_batch_ids: list[int] = []  # whose rows in it resemble a withdrawn batch
     was_acknowledged: bool = False  # its rows were, by a cluster that has lost them
-    was_held: bool = False  # Its rows were, by a cluster that has lost the review.
+    was_held: bool = False  # Its rows may have been, by a cluster that has lost the review.
+    attempted_cluster_id: str | None = None  # It may hold the upload, even without a response.
     is_cancelled: bool = False  # The cluster lacks it, and refuses its sequence.
 
     def is_removed(self) -> bool:
@@ -194,6 +195,7 @@ class Outbox:
                 copy_batch_ids=entry.copy_batch_ids if entry.was_acknowledged else [],
                 was_acknowledged=entry.was_acknowledged,
                 was_held=entry.was_held,
+                attempted_cluster_id=entry.attempted_cluster_id,
                 is_cancelled=entry.is_cancelled,
             )
 

@@ -142,7 +142,8 @@ class Publication:
         if self._pending_key not in snapshot.records:
             return
         self._head = decode_head(snapshot.records, self._name)
-        first_version = max(decode_first_version(snapshot.records), self._part_type.first_version)
+        part_type = decode_part_type(snapshot.records, self._name) or self._part_type
+        first_version = max(decode_first_version(snapshot.records), part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
         self._min_vector_id = self._select_min_vector_id()
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET

@@ -9,7 +9,7 @@ The tests are in tests/security/, unless a path is given. "Read" means that the 
 | A lossy recovery undoes revocations | [Fixed](bug-recovery-undoes-revocations.md) for those that a surviving node saw |
 | `restore --keep-credentials` undoes later revocations | No fix exists if no node survives: the backup and the bundles are the same without the revocation. The command refuses until the operator confirms it. `test_restore_with_the_old_keys_keeps_a_later_revocation` in tests/cli/ is expected to fail |
 | A station that opens with a revoked token keeps its replica | [Fixed](bug-revoked-station-keeps-replica.md) |
-| The first administrator is unlisted | [Listed](bug-unlisted-token-cannot-be-revoked.md) once it issues another administrator's credential. Before that, only its own token can revoke it. Listing it earlier was not tried; `test_the_first_administrator_is_listed_from_the_start` is expected to fail |
+| The first administrator is unlisted | [Fixed](bug-unlisted-token-cannot-be-revoked.md) |
 | A credential reaches its part type's successor | [Fixed](bug-credential-passes-to-successor.md) |
 | A plant's node gets whole tokens, and any blob | [Fixed](bug-plant-node-privileges.md) |
 | It claims that an old head is current | [Fixed](bug-plant-node-claims-old-head.md) |

@@ -139,7 +139,7 @@ def test_a_revoked_token_stays_invalid_after_a_restore(tmp_path, run_command, ha
                 cluster.create_client(issued.token).get_manifest("panel")
         listed = {c.subject: c.revoked for c in client.list_credentials()}
         expected = {"s1": False, "s2": True, "s3": True, "unknown": True}
-        assert listed == (expected if has_same_keys else {"s2": True})
+        assert listed == {"admin": False} | (expected if has_same_keys else {"s2": True})
 
         own = valid if has_same_keys else client.create_credential("station", "s1")
         new_receipt, version = publish_vectors(cluster.create_client(own.token), 2)

@@ -63,7 +63,7 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
             credential_id = credential.credential_id
             mistyped_id = "01"[credential_id[0] == "0"] + credential_id[1:]
             assert expected in cli.read_error(*arguments, mistyped_id)
-        assert cluster.create_client().list_credentials() == []
+        assert cluster.create_client().list_credentials() == [read_claims(cluster.admin_token)]
         cli.read_text(*arguments, later.credential.credential_id)
         for issued in (earlier, later):
             with pytest.raises(AuthenticationError, match="revoked"):

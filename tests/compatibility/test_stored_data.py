@@ -22,6 +22,7 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
+from refbank.protocol.credentials import read_claims
 from refbank.protocol.messages import Credential
 from refbank.replication.row_files import RowFiles
 from refbank.replication.shard_loading import open_shard
@@ -186,9 +187,8 @@ def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, requ
             assert msgspec.to_builtins(receipt) == stored
             assert client.wait_until_published(receipt) == version
         assert client.get_manifest("panel", 1).digest == expected["digest"]
-        assert client.list_credentials() == msgspec.convert(
-            expected["credentials"], list[Credential]
-        )
+        credentials = msgspec.convert(expected["credentials"], list[Credential])
+        assert client.list_credentials() == [read_claims(cluster.admin_token), *credentials]
         assert client.score_patches("panel", expected["vectors"]).distances.tolist() == [0] * 40
         if held := expected.get("held"):
             receipt = client.approve_contribution("screened", held["contribution_id"])

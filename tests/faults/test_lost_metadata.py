@@ -17,6 +17,7 @@ import pytest
 from refbank import Client
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.protocol.credentials import read_claims
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import read_all_copies
 from refbank.server.cluster.catalog import Catalog
@@ -497,7 +498,7 @@ def test_recovery_reads_an_etcd_whose_database_is_ahead_of_its_log(open_cluster,
 
         assert recover_cluster(cluster, 0)["has_old_store"]
         start_nodes(cluster)
-        assert client.list_credentials(**LIMIT) == credentials
+        assert client.list_credentials(**LIMIT) == [read_claims(cluster.admin_token), *credentials]
         publish_vectors(client, 3)
         check_bank(client, [1, 2, 3])
 

@@ -18,6 +18,7 @@ from refbank import Client
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.protocol.credentials import read_claims
 from refbank.testing import LocalCluster, waiting
 
 REJOIN_STEPS = (
@@ -203,7 +204,7 @@ def test_recovery_from_an_old_survivor_reissues_no_version_number(
         wait_until(lambda: client.get_manifest("a").version == report["epoch"])
         assert publish_vectors(client, 3) == report["epoch"] + 1
         assert publish_vectors(client, 3, "b") == report["epoch"]
-        assert client.list_credentials() == [credential]
+        assert client.list_credentials() == [read_claims(cluster.admin_token), credential]
         cluster.start_node(2)
         cluster.wait_until_ready()
         wait_until_admitted(client)

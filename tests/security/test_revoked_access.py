@@ -7,6 +7,7 @@ import pytest
 
 from refbank import Client, Station
 from refbank.errors import AuthenticationError, NotFoundError
+from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import (
     create_credential,
     read_claims,
@@ -92,9 +93,28 @@ def test_a_cut_off_node_refuses_a_revoked_token(tmp_path):
             client.list_part_types(timeout_seconds=180)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its token is signed offline")
 def test_the_first_administrator_is_listed_from_the_start(shared_cluster, admin_client):
     assert read_claims(shared_cluster.admin_token) in admin_client.list_credentials()
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_another_administrator_revokes_the_first_before_its_first_use(tmp_path, is_renewed):
+    cluster = LocalCluster(tmp_path, 1)
+    if is_renewed:  # as by `rotate-secret --finish`
+        cluster.directory.renew_admin_token()
+        cluster.directory.rewrite_secret_files()
+    first_token = read_config_file(cluster.client_config_path, ClientConfig).token
+    first, second = read_claims(first_token), create_credential("admin", "alice")
+    with cluster:
+        client = cluster.create_client(
+            sign_token(cluster.directory.keys.read_signing_key(), second)
+        )
+        assert client.list_credentials() == [first]
+        revoked = client.revoke_credential(first.credential_id)
+        with pytest.raises(AuthenticationError, match="revoked"):
+            cluster.create_client(first_token).list_credentials()
+        station = client.create_credential("station", "s1").credential
+        assert client.list_credentials() == [revoked, second, station]
 
 
 def test_a_mistyped_id_without_a_checksum_is_refused_if_the_correct_one_is_listed():

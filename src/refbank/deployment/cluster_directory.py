@@ -34,7 +34,7 @@ from refbank.deployment.topology import MetadataKind, check_members, choose_list
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import FormatHeader, check_format_version
 from refbank.protocol.config_files import ClientConfig, read_config_file, read_text_file
-from refbank.protocol.credentials import create_credential, read_public_key, sign_token
+from refbank.protocol.credentials import read_public_key
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
@@ -117,6 +117,7 @@ class ClusterDirectory:
         write_file_atomically(draft_path, b"")
         authority = create_authority()
         self.keys.create_secret()
+        admin_token = self.keys.issue_admin_token()
         write_file_atomically(self._authority_key_path, authority.private_key)
         write_file_atomically(self.ca_certificate_path, authority.certificate)
         description = ClusterDescription(
@@ -131,7 +132,7 @@ class ClusterDirectory:
                 write_file_atomically(data_directory / BOOTSTRAP_MARKER_NAME, b"")
         client_config = ClientConfig(
             endpoints=tuple(_list_admin_endpoints(members)),
-            token=self._sign_admin_token(),
+            token=admin_token,
             ca_certificate=Path(self.ca_certificate_path.name),
         )
         write_config_file(self.client_config_path, client_config)
@@ -222,11 +223,8 @@ class ClusterDirectory:
         if self.client_config_path.exists():  # It may have been deleted with its revoked token.
             self._update_client_config()
 
-    def _sign_admin_token(self) -> str:
-        return sign_token(self.keys.read_signing_key(), create_credential("admin", "admin"))
-
     def renew_admin_token(self) -> None:
-        self._update_client_config(token=self._sign_admin_token())
+        self._update_client_config(token=self.keys.issue_admin_token())
 
     def rewrite_secret_files(self) -> None:
         """Bring the secret file in each member's bundle up to date with `keys`."""

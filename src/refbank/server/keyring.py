@@ -36,6 +36,8 @@ class NodeSecrets(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     shared_secret: str | None = None
     # Tokens of release 0.2.0 that outlive its secret.
     carried_token_digests: frozenset[str] = frozenset()
+    # Of the token in the cluster directory's client.toml. None if an earlier release signed it.
+    first_administrator: Credential | None = None
 
     def __repr__(self) -> str:
         return "NodeSecrets(...)"
@@ -77,7 +79,7 @@ def read_node_secrets(path: Path) -> NodeSecrets:
 
 class Keyring:
     def __init__(self, secrets: NodeSecrets, node_id: str) -> None:
-        self._secrets = secrets
+        self._secrets, self.first_administrator = secrets, secrets.first_administrator
         self.signing_key = SigningKey(secrets.cluster_secret) if secrets.cluster_secret else None
         credential = credentials.create_credential("node", node_id)
         self._holder_key = self.signing_key or SigningKey(secrets.holder_secret or "")

@@ -71,19 +71,25 @@ class AdministrationApi:
         return create_json_response(filter_status(status, credential))
 
     async def list_credentials(self, _: web.Request) -> web.Response:
-        return create_json_response(await administration.list_credentials(self._coordinator))
+        credentials = await administration.list_credentials(
+            self._coordinator, self._node.keyring.first_administrator
+        )
+        return create_json_response(credentials)
 
     async def create_credential(self, request: web.Request) -> web.Response:
         message = await read_message(request, CredentialRequest)
         keyring, site = self._node.keyring, parse_parameters(request.query, CredentialQuery).site
-        if message.role == "admin":
-            await administration.record_administrator(self._coordinator, request[CREDENTIAL_KEY])
+        if (caller := request[CREDENTIAL_KEY]) != keyring.first_administrator:
+            await administration.record_administrator(self._coordinator, caller)
         issued = await administration.create_credential(self._coordinator, keyring, message, site)
         return create_json_response(issued)
 
     async def revoke_credential(self, request: web.Request) -> web.Response:
         credential = await administration.revoke_credential(
-            self._coordinator, request.match_info["credential_id"], request[CREDENTIAL_KEY]
+            self._coordinator,
+            request.match_info["credential_id"],
+            request[CREDENTIAL_KEY],
+            self._node.keyring.first_administrator,
         )
         return create_json_response(credential)
 

@@ -94,12 +94,15 @@ def apply_revocations(listed: Iterable[Credential], revoked_ids: Iterable[str]) 
     return list(by_id.values())
 
 
-async def list_credentials(coordinator: Coordinator) -> list[Credential]:
+async def list_credentials(
+    coordinator: Coordinator, first_administrator: Credential | None = None
+) -> list[Credential]:
     """A recovery by release 0.4.0 kept revocations without updating the credentials' records."""
     records = (await coordinator.transact(reads=[keys.CREDENTIALS, keys.REVOCATIONS])).records
     revoked_keys = (key for key in records if key.startswith(keys.REVOCATIONS))
     revoked_ids = [key.removeprefix(keys.REVOCATIONS) for key in revoked_keys]
-    return apply_revocations(decode_credentials(records), revoked_ids)
+    listed = filter(None, [first_administrator, *decode_credentials(records)])
+    return apply_revocations(listed, revoked_ids)
 
 
 async def record_administrator(coordinator: Coordinator, caller: Credential) -> None:
@@ -114,7 +117,10 @@ async def _may_have_lost_records(coordinator: Coordinator) -> bool:
 
 
 async def revoke_credential(
-    coordinator: Coordinator, credential_id: str, caller: Credential
+    coordinator: Coordinator,
+    credential_id: str,
+    caller: Credential,
+    first_administrator: Credential | None = None,
 ) -> Credential:
     """Revoke a listed credential, the caller's own, or any ID if the list may be incomplete."""
     key = keys.CREDENTIALS + validate_name(credential_id, "credential_id")
@@ -122,8 +128,10 @@ async def revoke_credential(
         credential = msgspec.json.decode(record.value, type=Credential)
     elif credential_id == caller.credential_id:
         credential = caller
+    elif first_administrator and credential_id == first_administrator.credential_id:
+        credential = first_administrator
     elif await _may_have_lost_records(coordinator):
-        listed = [caller, *await list_credentials(coordinator)]
+        listed = [caller, *await list_credentials(coordinator, first_administrator)]
         credential = credentials.create_unlisted_credential(
             credentials.validate_unlisted_id(credential_id, listed)
         )

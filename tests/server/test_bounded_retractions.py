@@ -318,7 +318,6 @@ async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
     await nodes[1].submit_rows(4)
 
 
-@pytest.mark.xfail(strict=True, raises=errors.OverloadedError, reason="withdrawals are not split")
 @pytest.mark.timeout(120)
 async def test_uploads_are_accepted_during_a_slow_withdrawal(nodes, monkeypatch):
     monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)

@@ -1,4 +1,4 @@
-"""Estimates the work of retractions and splits large ones, in a merge worker."""
+"""Estimates the work of removals and splits large retractions, in a merge worker."""
 
 from __future__ import annotations
 
@@ -45,6 +45,14 @@ def estimate_retraction_costs(
     cell_costs = _estimate_cell_costs(state, base, first_ids, first_ids + rows["row_count"])
     costs: list[int] = (rows["row_count"] + cell_costs).tolist()
     return costs
+
+
+def estimate_row_costs(directory: Path, base: Manifest, vector_ids: VectorIds) -> NDArray[np.int64]:
+    """Return the cost of removing each vector, which is 0 if `base` lacks it already."""
+    state = read_checkpoint(open_blob_store(directory), base).state
+    starts, stops = np.sort(state.retracted_ranges, axis=0).T
+    is_live = starts.searchsorted(vector_ids, "right") == stops.searchsorted(vector_ids, "right")
+    return np.where(is_live, 1 + _estimate_cell_costs(state, base, vector_ids, vector_ids + 1), 0)
 
 
 def select_partial_retraction(

@@ -17,7 +17,7 @@ from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
-# The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
+# The `withdrawn_by` of the rows that one version removes for a split removal. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 
 
@@ -173,7 +173,7 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
     retraction: Retraction | None = None
     retracted_version: int | None = None  # first version without its vectors
     withdrawals: tuple[Withdrawal, ...] = ()  # published or not
-    withdrawn_vector_ids: tuple[int, ...] = ()  # published, also by an unfinished retraction
+    withdrawn_vector_ids: tuple[int, ...] = ()  # published, also by an unfinished removal
     withdrawn_version: int | None = None  # first version that has applied all `withdrawals`
     origin: RowOrigin | None = None  # of the traced row, if the upload named it
 

@@ -13,6 +13,7 @@ from refbank.protocol.origins import Approval, Index
 # A request is one transaction, and the metadata store limits its operations and its size.
 MAX_WITHDRAWN_CONTRIBUTION_COUNT = 64
 MAX_WITHDRAWN_ROW_COUNT = 100_000
+MAX_SMALL_WITHDRAWAL_ROW_COUNT = 4096  # Such a request has reserved room, and is never split.
 
 
 class RowSelection(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -48,7 +48,7 @@ class PendingWork:
     revision: int = 0
     first_seen_at: float = field(default_factory=time.monotonic)
     changed_at: float = field(default_factory=time.monotonic)
-    waiting_since: float = field(default_factory=time.monotonic)  # of an upload or a withdrawal
+    waiting_since: float = field(default_factory=time.monotonic)  # of the oldest upload
     tail: Tail = field(default_factory=Tail)
     tail_revision: int = 0
     tail_read_at: float = 0.0
@@ -121,9 +121,8 @@ class Backlog:
                     work.tail_revision, work.tail_read_at = revision, now
                 except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
                     log_failure(f"reading the tail of {name}", error)
-            if work.tail_revision == revision and not (
-                work.tail.contributions or work.tail.withdrawals
-            ):  # Retractions and resizes yield to an upload, however long they have run.
+            if work.tail_revision == revision and not work.tail.contributions:
+                # Removals and resizes yield to an upload, however long they have run.
                 work.waiting_since = now
             work.has_interrupted_removals = bool(head and head.has_interrupted_removals)
             pending[name] = work

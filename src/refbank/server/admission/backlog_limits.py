@@ -45,7 +45,7 @@ class MergeContext:
     bank_row_count: int
     thread_count: int
     slowdown: float = 1.0
-    age_seconds: float = 0.0  # of the oldest pending upload or withdrawal
+    age_seconds: float = 0.0  # of the oldest pending upload
     removal_seconds: float = 0.0
     has_interrupted_removals: bool = False
     node_count: int = 1  # that merge at the same time
@@ -160,6 +160,12 @@ class PendingUploads:
             should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS
             or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS,
         )
+
+
+def sum_admitted_seconds(estimates: Sequence[float]) -> float:
+    """Return the duration of acknowledged uploads, some of which only other nodes have sampled."""
+    largest_seconds = min(max(estimates, default=0.0), MAX_UPLOAD_SECONDS)
+    return min(sum(estimates), _MAX_SECONDS + max(largest_seconds - _MAX_STATION_SECONDS, 0.0))
 
 
 def _estimate_seconds(

@@ -59,6 +59,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     retracted_version: int | None = None  # as in HeadStatement
     retraction_budget: int | None = None  # of the next version; see retraction_budget.py
     deferred_retraction_count: int = 0  # They stay in the tail.
+    has_deferred_withdrawals: bool = False  # likewise; the next version splits large ones
     # Removals were too slow for the uploads' deadline. Uploads are refused until the next version.
     has_interrupted_removals: bool = False
     resize_step: int | None = None  # rows that the next version of a slow resize adds or evicts

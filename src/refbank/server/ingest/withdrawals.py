@@ -16,6 +16,7 @@ from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.withdrawals import (
+    MAX_SMALL_WITHDRAWAL_ROW_COUNT,
     MAX_WITHDRAWN_CONTRIBUTION_COUNT,
     MAX_WITHDRAWN_ROW_COUNT,
     ApprovalSelection,
@@ -37,7 +38,6 @@ _CLOCK_MARGIN_SECONDS = 7 * 86_400.0
 # Of a part type's unpublished withdrawals, and again of those that await reviews. Every read of the
 # tail has them all. Small requests get twice the room, so that large ones cannot block them.
 MAX_PENDING_BYTES = 8 * 2**20
-_MAX_SMALL_ROW_COUNT = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +46,7 @@ class _Plan:
     """The transaction of one request."""
 
     def __init__(self) -> None:
+        self.withdrawn_at = time.time()  # by which a merger recognizes the entries of one request
         self.appended: list[Withdrawal] = []
         self.recorded: list[Withdrawal] = []  # by an earlier call, which may have crashed
         self.deferred: dict[str, bytes] = {}
@@ -184,7 +185,7 @@ class Withdrawals:
             approval=request.approval,
             withdrawn_by=credential.subject,
             reason=request.reason,
-            withdrawn_at=time.time(),
+            withdrawn_at=plan.withdrawn_at,
         )
         plan.station_ids.add(station_id)
         if record is None:
@@ -274,7 +275,7 @@ class Withdrawals:
             (plan.deferred_row_count, keys.format_deferred_withdrawals_key(name, ""), "review"),
         ):
             size = sum(len(r.value) for k, r in snapshot.records.items() if k.startswith(prefix))
-            limit = MAX_PENDING_BYTES * (1 if row_count > _MAX_SMALL_ROW_COUNT else 2)
+            limit = MAX_PENDING_BYTES * (1 if row_count > MAX_SMALL_WITHDRAWAL_ROW_COUNT else 2)
             if row_count and size > limit:
                 raise OverloadedError(
                     f"part_type={name!r} has {size} bytes of withdrawals that await a {event} "

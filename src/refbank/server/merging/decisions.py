@@ -228,15 +228,16 @@ def create_commit_transaction(
     The draft lists the tail of `snapshot`, and each append rewrites the pending key. `reset_keys`
     are those of the majority that stored the draft. If the draft defers retractions, all of the
     tail's retractions stay, since a transaction cannot name thousands; the next merge skips those
-    applied. If its removals were interrupted, the withdrawals stay too.
+    applied. If it defers withdrawals, those stay too.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
     lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type
     revisions = {key: snapshot.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
-    if head.deferred_retraction_count or head.has_interrupted_removals:
+    keeps_withdrawals = head.has_deferred_withdrawals or head.has_interrupted_removals
+    if head.deferred_retraction_count or keeps_withdrawals:
         tail_keys = keys.list_prefixes_except_retractions(part_type)
-        if head.has_interrupted_removals:
+        if keeps_withdrawals:
             tail_keys.remove(keys.format_withdrawal_prefix(part_type))
     elif head.resize_step:
         tail_keys.remove(pending_key)

@@ -10,10 +10,12 @@ import logging
 import os
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.contributions import ContributionTable
@@ -30,7 +32,9 @@ from refbank.protocol.ledger import (
     Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.withdrawals import MAX_SMALL_WITHDRAWAL_ROW_COUNT
 from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.backlog_limits import sum_admitted_seconds
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
@@ -57,6 +61,7 @@ from refbank.server.merging.removal_deadline import (
 )
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.merging.withdrawal_budget import count_rows, group_requests, select_withdrawals
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
 from refbank.storage.blobs import MissingBlobError
@@ -90,6 +95,8 @@ class Publication:
         self._merged = Tail()  # with the retractions that `_budget` has deferred
         self._budget = RetractionBudget(INITIAL_BUDGET)
         self._is_resize_postponed = self._is_held = False
+        self._removal_seconds = 0.0  # of all merges of removals, which no estimate includes
+        self._is_resized = False
         self._release_count = 0  # of holds, by slow merges of removals
         self._min_vector_id = 0  # equal in all rounds, since one version's new IDs have no gap
         self._resize_step: int | None = None  # rows that this version may still add or evict
@@ -237,6 +244,7 @@ class Publication:
         """Return a draft that lists `tail`, or None if the merge is outdated or too slow."""
         new, retracted_ids = tail.subtract(self._merged), set[str]()
         resized_count = self._limit_resize(new)
+        self._is_resized |= resized_count > 0
         merge = asyncio.create_task(self._merge_tail(tail))
         try:
             while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
@@ -330,34 +338,64 @@ class Publication:
         )
         return part if row_indices else None, cost
 
+    def _find_published_rows(self, withdrawals: Sequence[Withdrawal]) -> dict[Withdrawal, int]:
+        """Return the unapplied withdrawals of published rows, with their `first_vector_id`."""
+        history = self._archive.store.history
+        pending = [item for item in withdrawals if not history.get_withdrawal_version(item)]
+        indices = history.find_indices([item.contribution_id for item in pending]).tolist()
+        first_ids = history.get_table()["first_vector_id"]
+        return {w: int(first_ids[i]) for w, i in zip(pending, indices, strict=True) if i >= 0}
+
     def _exclude_slow_withdrawals(self, new: Tail) -> Tail:
-        """Return `new`, without its withdrawals of published rows unless they are negligible."""
+        """Return `new`, without its withdrawals of published rows beyond a negligible cost."""
         if (base := self._draft) is None or not new.withdrawals:
             return new
-        history = self._archive.store.history
-        indices = history.find_indices([item.contribution_id for item in new.withdrawals])
-        pairs = list(zip(new.withdrawals, indices.tolist(), strict=True))
-        row_count = sum(len(item.row_indices) for item, index in pairs if index >= 0)
-        if self._budget.is_negligible(2 * row_count * base.vector_count // max(base.row_count, 1)):
+        requests = group_requests(list(self._find_published_rows(new.withdrawals)))
+        slow, cost = set[Withdrawal](), 0
+        for request in sorted(requests, key=count_rows):
+            cost += 2 * count_rows(request) * base.vector_count // max(base.row_count, 1)
+            slow.update(() if self._budget.is_negligible(cost) else request)
+        kept = tuple(item for item in new.withdrawals if item not in slow)
+        return replace(new, withdrawals=kept) if slow else new
+
+    @property
+    def _repeats_withdrawals(self) -> bool:
+        return bool(self._head and self._head.has_deferred_withdrawals)
+
+    async def _limit_withdrawals(self, new: Tail, budget: RetractionBudget) -> Tail:
+        """After a merge that was too slow, keep only the withdrawals that `budget` allows."""
+        rows = self._find_published_rows(new.withdrawals) if self._repeats_withdrawals else {}
+        if not (rows and self._may_split_removals()):
             return new
-        return replace(new, withdrawals=tuple(item for item, index in pairs if index < 0))
+        ids = [first_id + np.array(item.row_indices, np.int64) for item, first_id in rows.items()]
+        costs = await self._run_cost_function("estimate_row_costs", np.concatenate(ids))
+        selected = select_withdrawals(
+            dict(zip(rows, np.split(costs, np.cumsum([*map(len, ids)])[:-1]), strict=True)),
+            budget,
+            limits_small_requests=bool(self._head and self._head.has_interrupted_removals),
+        )
+        deferred = rows.keys() - selected
+        kept = [item for item in new.withdrawals if item not in deferred]
+        return replace(new, withdrawals=(*kept, *(item for item in selected if item not in rows)))
 
     async def _build_bounded_draft(self, new: Tail) -> tuple[Manifest, RetractionBudget]:
         """Apply all removals if that finishes in time, else those within the budget, else none."""
         budget = replace(self._budget)  # A cancelled or failed round spends nothing.
-        limited, base = await self._limit_tail(new, budget), self._draft
+        limited = await self._limit_tail(await self._limit_withdrawals(new, budget), budget)
+        base, negligible = self._draft, self._exclude_slow_withdrawals(new)
         should_try_all = bool(budget.deferred and self._unbounded_seconds)
         if (
             not should_try_all
             and budget.is_negligible(budget.spent_count - self._budget.spent_count)
-            and self._exclude_slow_withdrawals(new) is new
+            and negligible is new
         ):
             return await self._build_draft(limited, base=base), budget
 
         # The uploads are merged first, so that no interruption discards their work.
         fallback_budget = replace(self._budget)
         fallback_budget.record_interruption()
-        urgent = await self._limit_tail(self._exclude_slow_withdrawals(new), fallback_budget)
+        fallback_budget.has_deferred_withdrawals |= negligible is not new
+        urgent = await self._limit_tail(negligible, fallback_budget)
         if new.contributions or self._budget.is_interrupted:
             base = await self._build_draft(urgent, base=base)
         if should_try_all and (draft := await self._try_all_removals(new, base)):
@@ -395,7 +433,10 @@ class Publication:
         """Apply the removals of `new` to `base`, which has its uploads. None after `deadline`."""
         merge = asyncio.create_task(self._build_draft(replace(new, contributions=()), base=base))
         merged_count = len(self._merged.contributions) + len(new.contributions)
-        started_at = time.monotonic()
+        requested = [item for item in new.withdrawals if not item.is_partial]
+        withdrawal_count = len(self._merged.withdrawals) + len(requested)
+        is_large = count_rows(requested) > MAX_SMALL_WITHDRAWAL_ROW_COUNT
+        is_splittable, started_at = is_large and not self._repeats_withdrawals, time.monotonic()
         try:
             while not (await asyncio.wait([merge], timeout=_RETRACTION_POLL_SECONDS))[0]:
                 work, now = self._backlog.pending.get(self._name), time.monotonic()
@@ -407,10 +448,13 @@ class Publication:
                 tail, publication_seconds = work.tail if work else new, 0.0
                 if is_delaying := bool(merged_count or tail.contributions):
                     unmerged = replace(tail, contributions=tail.contributions[merged_count:])
-                    publication_seconds = sum(s for _, s in self._estimate_seconds(unmerged))
+                    estimates = [seconds for _, seconds in self._estimate_seconds(unmerged)]
+                    publication_seconds = sum_admitted_seconds(estimates)
                     publication_seconds += now - work.waiting_since if work else 0.0
                 elif yields_to_removals:
                     is_delaying = has_urgent_removal(tail, await self._poll_priorities())
+                elif is_splittable:
+                    is_delaying = len(tail.withdrawals) > withdrawal_count
                 # A repeated budgeted attempt must end, however busy the node is.
                 if yields_to_removals or not (self._head and self._head.has_interrupted_removals):
                     is_delaying |= self._is_blocking_other_part_type(now)
@@ -420,6 +464,7 @@ class Publication:
             return merge.result()
         finally:
             merge.cancel()
+            self._removal_seconds += time.monotonic() - started_at
 
     async def _poll_priorities(self) -> dict[str, int]:
         with contextlib.suppress(UnavailableError):  # The next poll repeats it.
@@ -573,6 +618,11 @@ class Publication:
     ) -> bool:
         estimates = self._backlog.estimate_seconds(self._part_type, self._merged)
         slowdown = self._head.merge_slowdown if self._head else 1.0
+        if estimates and not self._is_resized:  # Only the uploads have an estimate.
+            upload_seconds = elapsed_seconds - self._removal_seconds
+            slowdown = decisions.compute_slowdown(slowdown, upload_seconds, sum(estimates))
+        # Uploads are refused only if the withdrawals are too slow within a budget as well.
+        starts_split = self._budget.has_deferred_withdrawals and not self._repeats_withdrawals
         is_resizing = draft.capacity != self._target_capacity and not self._is_resize_postponed
         head = Head(
             version=draft.version,
@@ -581,11 +631,12 @@ class Publication:
             row_count=draft.row_count,
             coverage_radius=draft.coverage_radius,
             published_at=time.time(),
-            merge_slowdown=decisions.compute_slowdown(slowdown, elapsed_seconds, sum(estimates)),
+            merge_slowdown=slowdown,
             retracted_version=self._find_retracted_version(),
             retraction_budget=self._budget.compute_next_limit(elapsed_seconds),
             deferred_retraction_count=self._budget.deferred_count,
-            has_interrupted_removals=self._budget.is_interrupted,
+            has_deferred_withdrawals=self._budget.has_deferred_withdrawals,
+            has_interrupted_removals=self._budget.is_interrupted and not starts_split,
             resize_step=self._next_resize_step if is_resizing else None,
             is_resize_postponed=self._is_resize_postponed,
         )

@@ -39,6 +39,8 @@ class RetractionBudget:
     request_times: tuple[float, ...] = ()  # each retraction's; those of one request are equal
     parts: tuple[Withdrawal, ...] = ()  # of `deferred`, which the last selection applies
     is_interrupted: bool = False  # The version applies only negligible removals from now on.
+    withdrawal_cost: int = 0  # of the large requests; see withdrawal_budget.py
+    has_deferred_withdrawals: bool = False
 
     @property
     def deferred_count(self) -> int:
@@ -56,9 +58,10 @@ class RetractionBudget:
 
     def compute_next_limit(self, merge_seconds: float) -> int:
         """Follow the speed of this data on these nodes. A small retraction does not show it."""
-        if self.is_interrupted or 4 * self.spent_count < self.limit:
+        spent_count = self.spent_count + self.withdrawal_cost
+        if self.is_interrupted or 4 * spent_count < self.limit:
             return self.limit
-        affordable_count = self.spent_count * REMOVAL_SECONDS / max(merge_seconds, 1e-3)
+        affordable_count = spent_count * REMOVAL_SECONDS / max(merge_seconds, 1e-3)
         return max(int(min(affordable_count, 2 * self.limit)), _MIN_BUDGET)
 
     async def select_retractions(

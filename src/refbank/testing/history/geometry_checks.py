@@ -72,10 +72,10 @@ def _check_score(score: Score, bank: Bank, expected: NDArray[np.float64]) -> Ite
         vector_ids = unpack_array(score.vector_ids)[is_present]
         if (vector_ids[:, None] == _get_excluded_ids(score, len(patches))[is_present]).any():
             yield Violation("P3", f"{prefix}: vector_ids names an excluded row, or none")
-        if not np.isin(vector_ids, bank.vector_ids).all():
+        if ((row_indices := bank.find_row_indices(vector_ids)) < 0).any():
             yield Violation("P3", f"{prefix}: vector_ids names rows outside the version")
             return
-        rows = bank.rows[np.searchsorted(bank.vector_ids, vector_ids)].astype(np.float64)
+        rows = bank.rows[row_indices].astype(np.float64)
         row_distances = np.linalg.norm(rows - patches[is_present], axis=1)
         if not _are_close(row_distances, expected[is_present]).all():
             yield Violation("P3", f"{prefix}: vector_ids names rows that are not the nearest")

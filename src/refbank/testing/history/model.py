@@ -51,8 +51,9 @@ class Bank:
 
     def find_row_indices(self, vector_ids: VectorIds) -> VectorIds:
         """Return the index of each of `vector_ids` in `rows`, or -1."""
-        is_row = np.isin(vector_ids, self.vector_ids)
-        return np.where(is_row, np.searchsorted(self.vector_ids, vector_ids), -1)
+        indices = np.searchsorted(self.vector_ids, vector_ids)
+        is_row = np.searchsorted(self.vector_ids, vector_ids, "right") > indices
+        return np.where(is_row, indices, -1)
 
 
 class Timeline:

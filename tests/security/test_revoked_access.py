@@ -128,3 +128,9 @@ def test_a_mistyped_id_without_a_checksum_is_refused_if_the_correct_one_is_liste
 def test_a_mistyped_id_without_a_checksum_is_refused_if_the_correct_one_is_lost():
     with pytest.raises(NotFoundError):
         validate_unlisted_id("0123456798abcdef", [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node has a record of its ID")
+def test_a_first_administrator_from_release_0_4_is_listed(admin_client, signing_key):
+    credential = Credential(credential_id="5be0a7c41d9e3f62", role="admin", subject="admin")
+    assert read_claims(sign_token(signing_key, credential)) in admin_client.list_credentials()

@@ -8,10 +8,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from refbank.deployment.recovered_tails import TailRecovery
 from refbank.errors import ConflictError, UnavailableError
-from refbank.protocol.ledger import Contribution, Receipt, Withdrawal
+from refbank.protocol.ledger import Contribution, Receipt, Retraction, Withdrawal
+from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.orphans import OrphanRequest
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
 from refbank.server.ingest.orphans import Orphans, combine_entries
 from refbank.server.merging.publication import Publication
@@ -19,6 +22,7 @@ from refbank.server.problems import list_unreachable_orphans
 from refbank.storage.metadata import Record
 
 CONTRIBUTION_ID = "0" * 32
+APPROVAL = Approval(batch_id=1, approved_at=1.0)
 
 
 def create_contribution(blob, row_count):
@@ -140,3 +144,57 @@ async def test_an_interrupted_restore_completes_when_it_is_repeated(nodes, monke
     await restore_entries(node, [contribution])
     chunk = node.archive.store.read_ledger_chunk(await node.publish_version())
     assert [entry.contribution.receipt for entry in chunk.entries] == [contribution.receipt]
+
+
+async def recover_orphan(node, records):
+    """Return the tail of a recovery on `node`, which already reports one orphan."""
+    batch = ApprovalRows(approval=APPROVAL, row_indices=(3,), patch_indices=(0,))
+    origins = Origins(approvals=(batch,), sent_at=2.0)
+    blob = node.archive.store.write_contribution(np.zeros((5, 16), np.float32), origins)
+    node.archive.copies.write_entries([create_contribution(blob, 5)])
+    await node.archive.reconcile_copies()
+    await node.coordinator.write_catalog({}, records)
+    archives = SimpleNamespace(open_archive=AsyncMock(return_value=node.archive))
+    data_directory = node.archive.store.directory.parent / "data"
+    (data_directory / "part-types").mkdir(parents=True)
+    (data_directory / "part-types/p").symlink_to(node.archive.store.directory)
+    directories = dict.fromkeys(node.catalog.members, data_directory)
+    recovery = TailRecovery(node.catalog, node, archives, directories, {})
+    old_records = (await node.coordinator.transact(reads=[keys.REVIEWS])).records
+    tails = await recovery.recover_tails(old_records, may_have_old_disks=False)
+    return tails.entries.get("p", [])
+
+
+async def test_a_second_recovery_keeps_the_recorded_removals_of_an_orphan(nodes):
+    fields = {"contribution_id": CONTRIBUTION_ID, "reason": "r"}
+    retraction = Retraction(retracted_by="a", retracted_at=0.0, **fields)
+    withdrawal = Withdrawal(row_indices=(1,), withdrawn_by="a", withdrawn_at=0.0, **fields)
+    values = {
+        keys.format_unmatched_key("p", CONTRIBUTION_ID): retraction,
+        keys.format_deferred_withdrawals_key("p", CONTRIBUTION_ID): [withdrawal],
+        keys.format_withdrawn_approvals_prefix("p", "s") + "1": APPROVAL,
+    }
+    entries = await recover_orphan(nodes[0], {k: msgspec.json.encode(v) for k, v in values.items()})
+    assert retraction in entries
+    assert [e.row_indices for e in entries if isinstance(e, Withdrawal)] == [(1,), (3,)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="restored without a decision"),
+    reason="a recovery cannot tell earlier orphans from the entries that an outdated store lacks",
+)
+async def test_a_second_recovery_leaves_an_undecided_orphan_out_of_the_ledger(nodes):
+    assert not await recover_orphan(nodes[0], {}), "restored without a decision"
+
+
+async def test_a_former_archive_is_no_cache_before_its_search_for_orphans(nodes, tmp_path):
+    node, directory = nodes[0], tmp_path / "part-types"
+    archives, copies = Archives(directory, node.coordinator, None), EntryCopies(directory / "p")
+    copies.mark_initialized(0)
+    recreated = msgspec.structs.replace(node.archive.part_type, group="other")
+    puts = {keys.EPOCH: b"5", keys.PART_TYPES + "p": msgspec.json.encode(recreated)}
+    await node.coordinator.write_catalog({}, puts)
+    assert archives.list_cached_names() == []
+    copies.mark_initialized(5)
+    assert archives.list_cached_names() == ["p"]

@@ -31,7 +31,11 @@ from refbank.server.archive.entry_copies import (
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, Head, decode_tombstones
 from refbank.server.cluster.peers import Peers
+from refbank.server.ingest.orphans import read_upload
+from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_entry_time
+from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
+from refbank.server.ledger.withdrawn_approvals import select_late_withdrawals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.metadata import Record
 from refbank.storage.packs import decode_digests
@@ -208,6 +212,26 @@ class TailRecovery:
             (kept if is_kept else dropped).append(entry)
         return kept, dropped
 
+    async def _list_recorded_removals(
+        self, name: str, entries: Sequence[Entry], old_records: Mapping[str, Record]
+    ) -> list[Entry]:
+        """Return the removals that were recorded while contributions in `entries` were orphans."""
+        archive, update = (
+            await self._archives.open_archive(name),
+            self._catalog.create_update((0, 0)),
+        )
+        records = {**old_records, **(update.records if update else {})}
+        removals: list[Entry] = []
+        for entry in entries:
+            if isinstance(entry, Contribution):
+                contribution_id = entry.receipt.contribution_id
+                if retraction := find_unmatched_retraction(records, name, contribution_id):
+                    removals.append(retraction)
+                deferred = decode_deferred_withdrawals(records, name, contribution_id)
+                upload = await read_upload(archive, entry)
+                removals += [*deferred, *select_late_withdrawals(records, upload, deferred)]
+        return removals
+
     async def recover_tails(
         self, old_records: Mapping[str, Record], *, may_have_old_disks: bool
     ) -> RecoveredTails:
@@ -243,4 +267,7 @@ class TailRecovery:
             if entries:
                 result.entries[name], dropped = await self._select_entries(name, entries)
                 result.dropped += dropped
+                kept = result.entries[name]
+                removals = await self._list_recorded_removals(name, kept, old_records)
+                result.entries[name] = order_entries(kept, removals)
         return result

@@ -79,12 +79,14 @@ class Archives:
 
     def list_cached_names(self) -> list[str]:
         """Return the part types of other groups of which this node has only recomputable files."""
-        stored_names = set(self.list_stored_names())
+        stored_names, epoch = set(self.list_stored_names()), self._coordinator.catalog.position[0]
         return [
             name
             for part_type_id, name in self._get_names().items()
             if name not in stored_names
             and (directory := self._directory / part_type_id).exists()
+            # An archive of an earlier epoch may have lost versions, whose entries have no copies.
+            and EntryCopies(directory).read_epoch() in (None, epoch)
             and not EntryCopies(directory).list_entries()
         ]
 

@@ -87,7 +87,7 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
     )
 
 
-async def _read_upload(archive: Archive, contribution: Contribution) -> Upload:
+async def read_upload(archive: Archive, contribution: Contribution) -> Upload:
     receipt, blobs = contribution.receipt, archive.store.blobs
     return Upload(
         part_type=archive.name,
@@ -344,7 +344,7 @@ class Orphans:
         if record is None and item.contribution is not None:
             deferred = decode_deferred_withdrawals(snapshot.records, name, contribution_id)
             withdrawals += [w for w in deferred if w.withdrawal_id not in item.withdrawals]
-            upload = await _read_upload(archive, item.contribution)
+            upload = await read_upload(archive, item.contribution)
             withdrawals += await create_late_withdrawals(
                 archive.coordinator, snapshot, upload, withdrawals
             )

@@ -22,6 +22,30 @@ def decode_withdrawn_approvals(records: Mapping[str, Record], prefix: str) -> li
     return [msgspec.json.decode(value, type=Approval) for value in values]
 
 
+def select_late_withdrawals(
+    records: Mapping[str, Record], upload: Upload, deferred: Sequence[Withdrawal]
+) -> list[Withdrawal]:
+    """Return the withdrawals of the approvals in `records`, besides those of `deferred`."""
+    if upload.origins is None:
+        return []
+    station_id = upload.station_id
+    prefix = keys.format_withdrawn_approvals_prefix(upload.part_type, station_id)
+    due = {a.identity for a in decode_withdrawn_approvals(records, prefix)} - {None}
+    due -= {w.approval.identity for w in deferred if w.approval}
+    return [
+        Withdrawal(
+            contribution_id=upload.contribution_id,
+            row_indices=tuple(sorted(item.row_indices)),
+            approval=item.approval,
+            withdrawn_by=station_id,
+            reason="its batch was withdrawn before this upload arrived",
+            withdrawn_at=time.time(),
+        )
+        for item in upload.origins.approvals
+        if item.row_indices and item.approval.identity in due
+    ]
+
+
 async def create_late_withdrawals(
     coordinator: Coordinator,
     snapshot: TransactionResult,
@@ -37,20 +61,7 @@ async def create_late_withdrawals(
         return []
     prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
     records = (await coordinator.transact(reads=[prefix])).records
-    due = {a.identity for a in decode_withdrawn_approvals(records, prefix)} - {None}
-    due -= {w.approval.identity for w in deferred if w.approval}
-    withdrawals = [
-        Withdrawal(
-            contribution_id=upload.contribution_id,
-            row_indices=tuple(sorted(item.row_indices)),
-            approval=item.approval,
-            withdrawn_by=station_id,
-            reason="its batch was withdrawn before this upload arrived",
-            withdrawn_at=time.time(),
-        )
-        for item in upload.origins.approvals
-        if item.row_indices and item.approval.identity in due
-    ]
+    withdrawals = select_late_withdrawals(records, upload, deferred)
     if withdrawals and (
         len(withdrawals) + len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT
         or sum(len(item.row_indices) for item in withdrawals) > MAX_WITHDRAWN_ROW_COUNT

@@ -34,13 +34,11 @@ Not chosen: repairing in the background and rebasing the result, which needs a s
 states and twice the memory.
 
 **Not covered.** An upload's estimate still omits the history behind the rows that it evicts. Nodes see
-each other's acknowledgements half a second late. One withdrawal is never split, since it must take one
-version, so a huge one can itself be late. A flood of all part types was tested on the admission rules, not
-on a real cluster.
+each other's acknowledgements half a second late. [The leads](leads-merging.md) have the measurements.
 
 **Cost.** A version with uploads and large removals builds two drafts. Uploads can be refused, retryably,
 in two new cases. The head has one more field. Each part adds to `retraction_gap`, and its row indices to
-the ledger. During a rolling upgrade, a node of 0.4.0 shows the parts as withdrawals.
+the ledger.
 
 **Tests.** `tests/server/test_merge_admission.py`, from
 `test_the_backlog_of_all_part_types_can_be_published_in_time` on;

@@ -14,7 +14,10 @@
 **Rejected:** a deadline for every merge's transfers. With slow links everywhere, it would discard every draft.
 
 **Left:** a fetch that names no source stays with a slow one. It holds no lease, so any node that has the
-inputs publishes meanwhile. The last three fixes were checked by their tests, not on a shaped link.
+inputs publishes meanwhile.
+
+**Measured.** With 2 Mbit/s out of the preferred merger of three, six uploads were still unpublished when the
+run ended after 330 s. With the replication timeout, they were published after 221 s. One run each.
 
 **Cost.** If all links are that slow, a group of three discards one draft for a version, and one of five
 two. A merger checks the tail's blobs every 5 s, and a timeout discards its draft.

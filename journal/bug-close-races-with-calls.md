@@ -22,3 +22,8 @@ caller's iterator outside the lock, so `close()` does not wait for a camera.
 within `inspect_part` lost that verdict's record, or deadlocked on a lock that the interrupted call
 held. The Station now closes when that call ends. Test:
 `test_close_from_a_signal_handler_keeps_the_verdicts_record`.
+
+**The other calls** still deadlocked, as an independent tester of the clients showed for an approval, a
+sync and a calibration. Every method now defers a `close()` of its own thread, so the interrupted call
+completes unless the handler raises. Another thread's `close()` still does not wait for a camera. Test:
+`test_close_from_a_signal_handler_follows_the_interrupted_call`.

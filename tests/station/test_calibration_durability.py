@@ -12,6 +12,8 @@ import pytest
 from refbank import errors
 from refbank.station.calibration import calibrator
 from refbank.station.components import Components
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.synchronizer import Synchronizer
 from refbank.station.inspection.part_monitor import PartMonitor
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -74,12 +76,52 @@ def test_close_from_a_signal_handler_keeps_the_verdicts_record(line, station, mo
         assert [record.outcome for record in reopened.list_verdicts("A-1")] == ["pass"]
 
 
+@pytest.mark.parametrize(
+    ("owner", "method_name", "run_call"),
+    [
+        (ReferenceSet, "add_batch", lambda station, parts: station.add_approved_patches(parts[0])),
+        (Synchronizer, "sync_contributions", lambda station, _: station.sync_contributions()),
+        (
+            calibrator.Calibrator,
+            "calibrate_threshold",
+            lambda station, parts: station.calibrate_threshold(parts, 0.1),
+        ),
+    ],
+)
+def test_close_from_a_signal_handler_follows_the_interrupted_call(
+    station, parts, owner, method_name, run_call
+):
+    is_within_handler = False
+
+    def handle_signal():
+        nonlocal is_within_handler
+        is_within_handler = True
+        station.close()
+        is_within_handler = False
+
+    def prevent_deadlock():
+        assert not is_within_handler
+
+    with pytest.MonkeyPatch.context() as patch:
+        call_before_method(patch, owner, method_name, handle_signal)
+        call_before_method(patch, Components, "mark_closed", prevent_deadlock)
+        run_call(station, parts)
+    with pytest.raises(errors.InvalidInputError, match="closed"):
+        station.get_state()
+
+
 def test_close_at_the_start_of_a_calibration_keeps_the_previous_one(
     line, station, parts, monkeypatch
 ):
     expected = station.get_state().calibration
-    call_before_method(monkeypatch, calibrator.Calibrator, "calibrate_threshold", station.close)
-    with pytest.raises(errors.UnavailableError, match="closed"):
+
+    def close_on_other_thread():
+        threads.submit(station.close).result(60)
+
+    call_before_method(
+        monkeypatch, calibrator.Calibrator, "calibrate_threshold", close_on_other_thread
+    )
+    with ThreadPoolExecutor() as threads, pytest.raises(errors.UnavailableError, match="closed"):
         station.calibrate_threshold(parts[:9], 0.1)
     assert read_stored_calibration(line) == expected
 

@@ -5,6 +5,15 @@ from __future__ import annotations
 import contextlib
 import threading
 from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        # Held within `run_call`. Unlike a flag, no KeyboardInterrupt can leave it set.
+        self.call_lock = threading.Lock()
 
 
 class RunningCalls:
@@ -13,6 +22,25 @@ class RunningCalls:
     def __init__(self) -> None:
         self._thread_ids: dict[threading.Event, int] = {}  # by the event that ends the call
         self._deferred: dict[int, Callable[[], None]] = {}  # by thread ID
+        self._thread_state = _ThreadState()
+
+    def _is_within_call(self) -> bool:
+        is_tracked = threading.get_ident() in self._thread_ids.copy().values()
+        return is_tracked or self._thread_state.call_lock.locked()
+
+    def _run_deferred_callback(self) -> None:
+        if threading.get_ident() in self._deferred and not self._is_within_call():
+            self._deferred.pop(threading.get_ident(), lambda: None)()
+
+    def run_call(self, function: Callable[[], T]) -> T:
+        """Run a call that `defer_callback` sees, but that `wait_for_calls` does not wait for."""
+        if self._thread_state.call_lock.locked():
+            return function()
+        try:
+            with self._thread_state.call_lock:
+                return function()
+        finally:
+            self._run_deferred_callback()
 
     @contextlib.contextmanager
     def track_call(self) -> Iterator[None]:
@@ -24,12 +52,11 @@ class RunningCalls:
         finally:
             finished.set()
             self._thread_ids.pop(finished, None)
-            if callback := self._deferred.pop(threading.get_ident(), None):
-                callback()
+            self._run_deferred_callback()
 
     def defer_callback(self, callback: Callable[[], None]) -> bool:
         """Return whether this thread is within a call. If so, that call ends with `callback`."""
-        if is_within_call := threading.get_ident() in self._thread_ids.copy().values():
+        if is_within_call := self._is_within_call():
             self._deferred[threading.get_ident()] = callback
         return is_within_call
 

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import logging
 import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import IO, Self
+from typing import IO, Concatenate, ParamSpec, Self, TypeVar
 
 from numpy.typing import ArrayLike
 
@@ -51,7 +52,22 @@ DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
 INSPECTION_TIMEOUT_SECONDS = 10.0
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 logger = logging.getLogger(__name__)
+
+
+def _defer_close(
+    method: Callable[Concatenate[Station, P], T],
+) -> Callable[Concatenate[Station, P], T]:
+    """Run a signal handler's `close` after `method`, which may hold a lock that `close` needs."""
+
+    @functools.wraps(method)
+    def run_method(self: Station, /, *arguments: P.args, **options: P.kwargs) -> T:
+        return self._calls.run_call(lambda: method(self, *arguments, **options))
+
+    return run_method
 
 
 class Station:
@@ -140,8 +156,11 @@ class Station:
         """Wait for running calls, then release the state directory. The client stays open."""
         if os.getpid() != self._process_id:  # The parent process still uses the state.
             return
-        if self._calls.defer_callback(self.close):  # A signal handler has interrupted that call.
-            return
+        if not self._calls.defer_callback(self.close):  # A signal handler may interrupt a call.
+            self._release_components()
+
+    @_defer_close
+    def _release_components(self) -> None:
         self._components.mark_closed()
         self._calls.wait_for_calls()
         with self._sync_lock:
@@ -159,6 +178,7 @@ class Station:
             self._check_open()
             yield
 
+    @_defer_close
     def wait_until_ready(self, timeout_seconds: float = 300.0) -> None:
         """Return once the chosen path can score, or raise the reason why it cannot.
 
@@ -177,6 +197,7 @@ class Station:
         )
         components.calibrator.wait_for_outlier_search(deadline - time.monotonic())
 
+    @_defer_close
     def add_approved_patches(
         self, patches: ArrayLike, *, part_id: str | None = None, deduplicate: bool = False
     ) -> int:
@@ -199,12 +220,14 @@ class Station:
             deduplicate,
         )
 
+    @_defer_close
     def confirm_batch(self, batch_id: int) -> None:
         """Let the next sync share an unconfirmed batch, once a person has seen its images."""
         self._check_open()
         components = self._components
         components.database.run_interruptible(components.approvals.confirm_batch, batch_id)
 
+    @_defer_close
     def withdraw_batch(
         self,
         batch_id: int,
@@ -232,6 +255,7 @@ class Station:
             finally:
                 components.reports.request_report()
 
+    @_defer_close
     def sync_contributions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> list[Receipt]:
@@ -260,6 +284,7 @@ class Station:
                 components.reports.request_report()
             return receipts
 
+    @_defer_close
     def calibrate_threshold(
         self,
         normal_parts: Iterable[ArrayLike],
@@ -300,12 +325,14 @@ class Station:
         components.paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
         return dimension
 
+    @_defer_close
     def export_calibration(self, path: Path | str) -> Calibration:
         """Write the calibration parts, the threshold's cap and the known defects to one file."""
         self._check_open()
         properties = self._components.database.read_properties()
         return calibration_export.export_to_file(self._components.directory, properties, Path(path))
 
+    @_defer_close
     def import_calibration(
         self,
         file: Path | str | IO[bytes],
@@ -407,11 +434,13 @@ class Station:
         with self._keep_open():
             self._components.known_defects.remove_defect(defect_id)
 
+    @_defer_close
     def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:
         """Return the stored verdicts of `part_id`, or of all parts, newest first."""
         self._check_open()
         return self._components.audit.list_records(part_id, limit)
 
+    @_defer_close
     def get_state(self) -> StationState:
         self._check_open()
         return self._components.database.run_interruptible(self._components.state_reader.read_state)

@@ -17,3 +17,8 @@ the slowest permitted rate would make each sync wait 14 minutes if an outage beg
 **Cost.** On such a link, `close()` and `withdraw_batch` wait for the running upload.
 
 **Tests.** tests/client/test_slow_uploads.py.
+
+**Downloads** had the same fault, as an independent tester of the clients showed. At 4 Mbit/s, a
+replacement PC never received the 16 MiB page of a retracted summary within the timeout, so no sync
+sent anything. Received bytes now restart the timeout for removed rows, exported versions and blobs, so
+those calls can last longer than before. Test: `tests/client/test_slow_downloads.py`.

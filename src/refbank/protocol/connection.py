@@ -129,7 +129,13 @@ class Connection:
                     is_paced=is_upload,
                     **options,
                 ) as response:
-                    return response.headers, await response.read()
+                    if "chunks" in options or not (on_progress := options.get("on_progress")):
+                        return response.headers, await response.read()
+                    body = bytearray()
+                    async for chunk in response.content.iter_any():
+                        body += chunk
+                        on_progress(len(body))
+                    return response.headers, bytes(body)
             except AuthenticationError as error:
                 if url in self._trusted_urls or isinstance(error, UnavailableError):
                     raise
@@ -158,7 +164,7 @@ class Connection:
         After a refusal for overload, the request is sent again only once a GET of the path and
         query in `admission_request` succeeds. Resending large bodies would add to the overload.
         With `restart_timeout_on_progress`, the timeout restarts whenever an attempt has sent more
-        of the body than any before.
+        of `chunks` than any before, or without `chunks`, has received more of the response.
         """
         was_overloaded, timeout, max_sent_bytes = False, asyncio.timeout(timeout_seconds), 0.0
 

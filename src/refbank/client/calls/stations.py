@@ -104,7 +104,11 @@ class StationCalls(LedgerCalls):
         pages: list[Vectors] = []
         while (offset := sum(map(len, pages))) < max(row_count, 1):
             body = await self._connection.request_bytes(
-                "GET", path, timeout_seconds, query={"offset": offset}
+                "GET",
+                path,
+                timeout_seconds,
+                restart_timeout_on_progress=True,
+                query={"offset": offset},
             )
             pages.append(decode_array(body))
             if len(pages[-1]) == 0:

@@ -52,14 +52,16 @@ class VersionCalls(BaseCalls):
         report_progress: Callable[[int], object] = lambda row_count: None,
         timeout_seconds: float = TIMEOUT,
     ) -> Vectors:
-        """Return the rows of a version by ascending vector ID. The timeout is for each page."""
+        """Return the rows of a version by ascending vector ID. Progress restarts the timeout."""
         manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
         path = format_version_path(part_type, manifest.version, "vectors")
         vectors = np.empty((manifest.row_count, manifest.dimension), np.float32)
         limit = DOWNLOAD_PAGE_BYTES // (4 * manifest.dimension)
         for offset in range(0, manifest.row_count, limit):
             query = {"offset": offset, "limit": limit}
-            body = await self._connection.request_bytes("GET", path, timeout_seconds, query=query)
+            body = await self._connection.request_bytes(
+                "GET", path, timeout_seconds, restart_timeout_on_progress=True, query=query
+            )
             vectors[offset : offset + limit] = decode_array(body)
             report_progress(min(offset + limit, manifest.row_count))
         return vectors
@@ -101,7 +103,9 @@ class VersionCalls(BaseCalls):
         hasher, offset = blake3(), 0
         while True:
             query = {"offset": offset}
-            page = await self._connection.request_bytes("GET", path, timeout_seconds, query=query)
+            page = await self._connection.request_bytes(
+                "GET", path, timeout_seconds, restart_timeout_on_progress=True, query=query
+            )
             hasher.update(page)
             await asyncio.to_thread(write, page)
             offset += len(page)

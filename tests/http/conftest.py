@@ -6,6 +6,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from refbank.testing.waiting import wait_until
+
 
 @dataclass(frozen=True)
 class Response:
@@ -35,7 +37,17 @@ def send_request(shared_cluster):
         finally:
             connection.close()
 
-    return send
+    def send_until_forwarded(*arguments, **options):
+        """On a loaded machine, a forwarding node can miss all heartbeats of the storage nodes."""
+
+        def find_response():
+            response = send(*arguments, **options)
+            is_cut_off = response.status == 503 and b"reaches no storage node" in response.body
+            return None if is_cut_off else response
+
+        return wait_until(find_response)
+
+    return send_until_forwarded
 
 
 @pytest.fixture(scope="session")

@@ -1,6 +1,7 @@
 """What was acknowledged once is not screened again, and a recovery keeps every review."""
 
 import contextlib
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -9,7 +10,9 @@ import numpy as np
 import pytest
 
 from refbank import Station, errors
+from refbank.protocol.withdrawals import RowSelection
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -86,6 +89,50 @@ def test_recovery_keeps_held_and_rejected_uploads(tmp_path, create_rows, metadat
         with pytest.raises(errors.ContributionRejectedError):
             client.submit_contribution("door", rows, station_id="s2", sequence=1)
         client.wait_until_published(client.approve_contribution("door", held_id))
+
+
+@pytest.mark.parametrize("is_survivor_restarted", [False, True])
+def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_running_survivor(
+    tmp_path, create_rows, is_survivor_restarted
+):
+    def count_starts():
+        return cluster.get_log_path(2).read_text().count("kernels are compiled")
+
+    with LocalCluster(tmp_path, 3, "etcd") as cluster:
+        client, limit = cluster.create_client(), {"timeout_seconds": 240}
+        rows = [1000 * create_rows(100, seed) for seed in (1, 2, 3)]
+        create_bank(client, create_rows)
+        rejected_id, held_id = (hold_upload(client, rows[i], f"held-{i}") for i in (0, 1))
+        cluster.stop_node(0)
+        client.reject_contribution("door", rejected_id, **limit)
+        selection = RowSelection(contribution_id=held_id, row_indices=(0,))
+        client.withdraw_rows("door", [selection], reason="scratch", **limit)
+        later_id = hold_upload(client, rows[2], "held-2", **limit)
+        credential = client.create_credential("station", "camera", **limit).credential
+        # The next commit tells every etcd member that the previous ones are committed.
+        client.create_part_type("hood", 16, 5000, **limit)
+        cluster.stop_node(1)
+        shutil.rmtree(cluster.get_data_directory(1))
+        if is_survivor_restarted:
+            cluster.stop_node(2)
+            start_count = count_starts()
+            cluster.start_node(2)
+            wait_until(lambda: count_starts() > start_count, **limit)
+        run_command("cluster", "recover", "--config", cluster.get_config_path(0), "--yes")
+        for index in (0, 1):
+            cluster.start_node(index)
+        cluster.wait_until_ready()
+
+        held = client.list_held_contributions("door", **limit)
+        assert [item.contribution_id for item in held] == [held_id, later_id]
+        assert credential in client.list_credentials(**limit)
+        with pytest.raises(errors.ContributionRejectedError):
+            client.submit_contribution("door", rows[0], station_id="held-0", sequence=1, **limit)
+        receipts = [client.approve_contribution("door", i, **limit) for i in (held_id, later_id)]
+        version = client.wait_until_published(receipts[-1], **limit)
+        expected = np.concatenate([create_rows(300, 0), rows[1][1:], rows[2]])
+        exported = client.export_vectors("door", version, **limit)
+        assert set(map(bytes, exported)) == set(map(bytes, expected))
 
 
 def test_upload_that_an_old_sqlite_file_holds_stays_approved(tmp_path, create_rows):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from refbank.deployment.recovered_tails import exclude_deleted_records
+from refbank.deployment.surviving_stores import exclude_deleted_records
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import PartTypeRequest
 from refbank.protocol.part_type_ids import check_part_type_id, parse_generation

@@ -28,11 +28,13 @@ from refbank.server.rejoin.state import EtcdOrigin
 from refbank.server.rejoin.stores import create_revision_marks, create_ssl_context
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import EtcdStore
-from refbank.storage.metadata import MetadataStore, Record, TransactionResult
+from refbank.storage.metadata import MetadataStore, TransactionResult
 from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
 from refbank.system.files import sync_directory, write_file_atomically
 
+RECOVERED_KEYS = (keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS, keys.FIRST_VERSION)
+_EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 _ETCD_START_TIMEOUT_SECONDS = 60.0
 _ETCD_DATABASE_PATH = "member/snap/db"
 _SQLITE_SUFFIXES = ("-wal", "-shm")
@@ -99,44 +101,44 @@ class OfflineStore:
         paths = {name: self._work_directory / name for name in contents}
         return msgspec.structs.replace(self._config, **paths)
 
-    async def _read_records(self, path: Path) -> dict[str, Record]:
+    async def _read_records(self, path: Path) -> TransactionResult:
         async with self._open_store(path, 0) as store:
-            prefixes = [keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS]
-            return (await store.read_cached(prefixes)).records
+            return await store.read_cached(RECOVERED_KEYS)
 
-    async def _read_etcd(self) -> dict[str, Record]:
+    async def _read_etcd(self) -> TransactionResult:
         """Read a copy of the etcd directory, whose database may be ahead of its log after a crash.
 
         Some releases of etcd then skip new log entries as already applied, so the read bypasses
         the log. Others exit, and are given the database alone.
         """
         with contextlib.suppress(UnavailableError):
-            path = shutil.copytree(self._etcd_directory, self._work_directory / "old")
+            path = self._work_directory / "old"
+            await asyncio.to_thread(shutil.copytree, self._etcd_directory, path)
             return await self._read_records(path)
         path = self._work_directory / "old-database"
         (path / _ETCD_DATABASE_PATH).parent.mkdir(parents=True)
         shutil.copy(self._etcd_directory / _ETCD_DATABASE_PATH, path / _ETCD_DATABASE_PATH)
         return await self._read_records(path)
 
-    async def read_old_store(self) -> dict[str, Record]:
+    async def read_old_store(self) -> TransactionResult:
         """Return the records that outlive a recovery; none if the old store is gone."""
         path = self._sqlite_file or self._etcd_directory
         if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
-            return {}
+            return _EMPTY_SNAPSHOT
         try:
-            records = await (self._read_records(path) if self._sqlite_file else self._read_etcd())
+            result = await (self._read_records(path) if self._sqlite_file else self._read_etcd())
         except OutdatedFileError:
-            return {}
+            return _EMPTY_SNAPSHOT
         except (UnavailableError, OSError) as error:
             raise UnavailableError(
                 f"cannot read {path}: {error}. Choose another node, or move that path away to "
                 "recover without the list of credentials and the held uploads"
             ) from error
         try:
-            check_store_records(records, load_identity(self._config), str(path))
+            check_store_records(result.records, load_identity(self._config), str(path))
         except ForeignClusterError as error:
             raise ConflictError(f"{error}. Choose another node, or move that path away") from error
-        return records
+        return result
 
     def install_store(self) -> None:
         path = self._sqlite_file or self._etcd_directory

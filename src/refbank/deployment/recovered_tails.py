@@ -14,7 +14,7 @@ from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.limits import PAGE_SIZE
-from refbank.protocol.messages import Member, Tombstone
+from refbank.protocol.messages import Member
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -28,8 +28,7 @@ from refbank.server.archive.entry_copies import (
     get_entry_key,
     read_all_copies,
 )
-from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, Head, decode_tombstones
+from refbank.server.cluster.catalog import Catalog, Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.ingest.orphans import read_upload
 from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
@@ -47,20 +46,6 @@ def order_entries(old_entries: Sequence[Entry], copies: Iterable[Entry]) -> list
     for entry in [*old_entries, *sorted(copies, key=get_entry_time)]:
         unique.setdefault(get_entry_key(entry), entry)
     return sorted(unique.values(), key=lambda entry: not isinstance(entry, Contribution))
-
-
-def exclude_deleted_records(
-    old_records: Mapping[str, Record], tombstones: Iterable[Tombstone]
-) -> dict[str, Record]:
-    """Apply the deletions that the old store has missed. Their names may have been reused."""
-    missed = [t for t in tombstones if t not in decode_tombstones(old_records, t.name)]
-    deleted_keys = {key for t in missed for key in keys.list_part_type_keys(t.name)}
-    prefixes = tuple(key for key in deleted_keys if key.endswith("/"))
-    return {
-        key: record
-        for key, record in old_records.items()
-        if key not in deleted_keys and not key.startswith(prefixes)
-    }
 
 
 @dataclass

@@ -19,7 +19,8 @@ import msgspec
 
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.deployment.offline_store import OfflineStore
-from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery, exclude_deleted_records
+from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
+from refbank.deployment.surviving_stores import merge_snapshots, request_snapshot
 from refbank.errors import (
     ConflictError,
     InvalidInputError,
@@ -40,6 +41,7 @@ from refbank.server.cluster.catalog import (
     Catalog,
     CatalogUpdate,
     Head,
+    decode_first_version,
     decode_position,
 )
 from refbank.server.cluster.coordinator import Coordinator
@@ -62,14 +64,14 @@ from refbank.server.identity.label import (
     load_label,
 )
 from refbank.server.identity.poller import IdentityPoller, create_node_transport
-from refbank.server.identity.store import confine_store
+from refbank.server.identity.store import check_store_records, confine_store
 from refbank.server.keyring import derive_scorer_credential
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.server.rejoin.progress import Progress
 from refbank.server.rejoin.sqlite_check import list_data_directories
 from refbank.server.rejoin.state import STATE_FILE_NAME, StateFile
 from refbank.server.rejoin.stores import open_metadata_store
-from refbank.storage.metadata import Record
+from refbank.storage.metadata import Record, TransactionResult
 from refbank.system.files import (
     check_file_owner,
     lock_directory,
@@ -172,6 +174,36 @@ class _Recovery:
             self._polled_members |= members
             running_ids.update(*await asyncio.gather(*map(request_catalog, members)))
         return sorted(running_ids)
+
+    async def _request_snapshot(self, voter: Member) -> TransactionResult | None:
+        try:
+            snapshot = await request_snapshot(self._config, self._transport, voter)
+            check_store_records(snapshot.records, self._identity)
+        except RefbankError:
+            return None
+        return snapshot
+
+    async def _collect_snapshots(self) -> dict[str, TransactionResult | None]:
+        """Read the store of this node and of each running voter; None if one is unreadable."""
+        snapshots: dict[str, TransactionResult | None] = {}
+        added: dict[str, TransactionResult | None] = {
+            self._config.node_id: await self._store.read_old_store()
+        }
+        while added:
+            snapshots |= added
+            for node_id, snapshot in added.items():
+                for catalog in self._catalog, self._node_catalogs[node_id]:
+                    # At an equal position the catalog prevails: it always has a checksum.
+                    if snapshot and decode_position(snapshot.records) > catalog.position:
+                        catalog.apply_snapshot(snapshot.records)
+            await self._collect_catalogs()  # A store may name further members.
+            unread_ids = self._node_catalogs.keys() - snapshots.keys()
+            added = {
+                voter.node_id: await self._request_snapshot(voter)
+                for voter in self._catalog.list_voters()
+                if voter.node_id in unread_ids and not self._is_sqlite
+            }
+        return snapshots
 
     def _add_local_directories(self, locks: contextlib.ExitStack) -> None:
         """Lock the directories of the other nodes on the SQLite file, and adopt their catalogs."""
@@ -317,14 +349,11 @@ class _Recovery:
         self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
     ) -> RecoveryReport:
         await self._check_preconditions(lost_node_ids, locks)
-        old_records = await self._store.read_old_store()
-        for catalog in self._catalog, self._node_catalogs[self._config.node_id]:
-            # At an equal position the catalog prevails: unlike a SQLite file, it has a checksum.
-            if decode_position(old_records) > catalog.position:
-                catalog.apply_snapshot(old_records)
-        await self._collect_catalogs()  # The old store may name further members.
+        snapshots = await self._collect_snapshots()
         self._check_own_membership()
-        old_records = exclude_deleted_records(old_records, self._catalog.tombstones.values())
+        old_records = merge_snapshots(
+            filter(None, snapshots.values()), self._catalog.tombstones.values()
+        )
         tails = await self._recover_tails(old_records)
         next_versions = [
             max(
@@ -334,14 +363,16 @@ class _Recovery:
             for head in (*self._catalog.heads.values(), *tails.lost_heads.values())
         ]
         next_versions += [rollback.version + 1 for rollback in self._catalog.rollbacks.values()]
+        next_versions.append(decode_first_version(old_records))
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
         # Every bank is published again, because a station's floor may be a lost version.
         pending_names = {*self._catalog.heads, *(name for name, e in tails.entries.items() if e)}
+        kept_prefixes = (keys.REVIEWS, keys.UNMATCHED_RETRACTIONS)
         values = {
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},
-            **{k: r.value for k, r in old_records.items() if k.startswith(keys.REVIEWS)},
+            **{k: r.value for k, r in old_records.items() if k.startswith(kept_prefixes)},
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
         }
@@ -365,6 +396,7 @@ class _Recovery:
             sqlite_revision=0,
         )
         recovered = list(itertools.chain(*tails.entries.values()))
+        unread_ids = {node_id for node_id, snapshot in snapshots.items() if snapshot is None}
         return RecoveryReport(
             epoch=epoch,
             node_ids=list(self._catalog.members),
@@ -374,7 +406,7 @@ class _Recovery:
             recovered_retraction_ids=_list_ids(recovered, Retraction, Withdrawal),
             dropped_contribution_ids=_list_ids(tails.dropped, Contribution),
             dropped_retraction_ids=_list_ids(tails.dropped, Retraction, Withdrawal),
-            unread_node_ids=sorted(tails.unread_node_ids),
+            unread_node_ids=sorted(tails.unread_node_ids | unread_ids),
             incomplete_part_types=tails.incomplete_part_types,
         )
 

@@ -94,6 +94,11 @@ def encode_transaction(
     }
 
 
+def encode_cached_read(keys: Sequence[str]) -> Json:
+    """Return the body of a `kv/txn` request that a member answers without a quorum."""
+    return {"success": list(map(_encode_read, keys))}
+
+
 def _defer_reads(body: Json) -> Json:
     """Return the transaction with reads that only count their keys, so its response is small."""
 
@@ -194,7 +199,7 @@ class EtcdStore:
         return await self._send_transaction(body, not (puts or deletes), reads, put_keys)
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
-        body = {"success": list(map(_encode_read, keys))}
+        body = encode_cached_read(keys)
         return await self._send_transaction(body, is_idempotent=True, reads=keys)
 
     async def close(self) -> None:

@@ -3,9 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import tempfile
+from pathlib import Path
 
 from aiohttp import web
 
+from refbank.deployment.offline_store import OfflineStore
+from refbank.deployment.surviving_stores import STORE_SNAPSHOT_PATH
+from refbank.errors import NotFoundError
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
 from refbank.protocol.part_type_ids import parse_generation
@@ -49,6 +54,7 @@ class OrphanApi:
             Endpoint("GET", ORPHAN_BLOB_PATH, self.read_orphan_blob, NODES),
             Endpoint("POST", MISSING_BLOBS_PATH, self.list_missing_blobs, NODES),
             Endpoint("GET", ENTRY_COPIES_PATH, self.list_entry_copies, NODES),
+            Endpoint("GET", STORE_SNAPSHOT_PATH, self.read_store_snapshot, NODES),
         ]
 
     async def list_orphans(self, _: web.Request) -> web.Response:
@@ -84,6 +90,13 @@ class OrphanApi:
         archive = await self._node.archives.open_archive(_get_part_type(request))
         listing = asyncio.to_thread(archive.store.blobs.find_missing, digests)
         return create_json_response(await self._node.disk.watch_request(listing))
+
+    async def read_store_snapshot(self, _: web.Request) -> web.Response:
+        config = self._node.config
+        if config.metadata != "etcd":
+            raise NotFoundError(f"node {config.node_id} has metadata={config.metadata!r}")
+        with tempfile.TemporaryDirectory(prefix="recovery-", dir=config.data_directory) as path:
+            return create_json_response(await OfflineStore(config, Path(path)).read_old_store())
 
     async def list_entry_copies(self, _: web.Request) -> web.Response:
         reading = asyncio.to_thread(read_all_copies, self._node.config.data_directory)

@@ -41,6 +41,10 @@ RESTORE_HOLD = b"restore"  # the value of a hold that ends when a restore sets t
 
 REVIEWS = "reviews/"  # everything about held and rejected uploads
 HELD_UPLOADS = "reviews/held/"
+REJECTED_UPLOADS = "reviews/rejected/"
+DEFERRED_WITHDRAWALS = "reviews/withdrawals/"
+WITHDRAWN_APPROVALS = "reviews/withdrawn-approvals/"
+QUOTAS = "reviews/quotas/"
 SCREENING_STATES = "reviews/influences/"  # what screening remembers of a station
 
 
@@ -96,11 +100,11 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
 
 
 def format_deferred_withdrawals_key(part_type: str, contribution_id: str) -> str:
-    return f"{REVIEWS}withdrawals/{part_type}/{contribution_id}"
+    return f"{DEFERRED_WITHDRAWALS}{part_type}/{contribution_id}"
 
 
 def format_withdrawn_approvals_prefix(part_type: str, station_id: str) -> str:
-    return f"{REVIEWS}withdrawn-approvals/{part_type}/{station_id}/"
+    return f"{WITHDRAWN_APPROVALS}{part_type}/{station_id}/"
 
 
 def format_unmatched_key(part_type: str, contribution_id: str) -> str:
@@ -116,7 +120,7 @@ def format_held_prefix(part_type: str) -> str:
 
 
 def format_rejected_key(part_type: str, contribution_id: str) -> str:
-    return f"{REVIEWS}rejected/{part_type}/{contribution_id}"
+    return f"{REJECTED_UPLOADS}{part_type}/{contribution_id}"
 
 
 def format_reservation_key(part_type: str, station_id: str, sequence: int) -> str:
@@ -133,4 +137,4 @@ def format_radius_key(part_type: str, contribution_id: str) -> str:
 
 
 def format_quota_key(part_type: str, station_id: str) -> str:
-    return f"{REVIEWS}quotas/{part_type}/{station_id}"
+    return f"{QUOTAS}{part_type}/{station_id}"

@@ -204,6 +204,40 @@ def test_a_spare_replaces_only_a_node_without_orphans(cluster, orphan_ids):
     wait_until(is_replaced, **LIMIT)
 
 
+def test_a_spare_whose_assignment_a_recovery_lost_reports_its_orphans(cli, cluster, create_rows):
+    client = cluster.create_client()
+
+    def list_storage_ids():
+        nodes = client.get_status(**LIMIT).nodes
+        return {node.member.node_id for node in nodes if node.admitted and node.member.group}
+
+    client.create_part_type("door", 16, 1000, **LIMIT)
+    catalog_path = cluster.get_data_directory(0) / "catalog"
+    wait_until(lambda: b"part-types/door" in catalog_path.read_bytes(), **LIMIT)
+    cluster.stop_node(0)
+    cluster.start_node(3)
+    wait_until(lambda: list_storage_ids() == {"node-1", "node-2", "node-3"}, **LIMIT)
+    cluster.stop_node(1)  # So node-3 is in the majority that stores the contribution.
+    rows = create_rows(10, 0)
+    receipt = client.submit_contribution("door", rows, station_id="s", sequence=0, **UPLOAD)
+    for index in (2, 3):
+        cluster.stop_node(index)
+    for index in (1, 2):
+        shutil.rmtree(cluster.get_data_directory(index))
+    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
+    for index in range(3):
+        cluster.start_node(index)
+    client = cluster.create_client()
+    wait_until(lambda: list_storage_ids() == {"node-0", "node-1", "node-2"}, **LIMIT)
+
+    cluster.start_node(3)
+    wait_until(lambda: len(list_storage_ids()) == 4, **LIMIT)
+    wait_until_listed(client, [receipt.contribution_id])
+    wait_until(lambda: client.restore_orphans("door", [receipt.contribution_id], **LIMIT), **LIMIT)
+    version = client.wait_until_published(receipt, **LIMIT)
+    assert set(map(bytes, client.export_vectors("door", version, **LIMIT))) == set(map(bytes, rows))
+
+
 def test_orphans_of_a_node_that_was_removed_while_down_can_be_restored(cli, cluster, orphan_ids):
     client = cluster.create_client()
 

@@ -30,7 +30,7 @@ from refbank.server.cluster.member_announcements import (
 from refbank.server.cluster.orphan_markers import OrphanMarker
 from refbank.server.cluster.own_removal import OwnRemoval, describe_revocation
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
-from refbank.server.cluster.spares import Spare
+from refbank.server.cluster.spares import Spare, SpareReadmission, wait_until_unassigned
 from refbank.server.cluster.witness_wait import WAIT_STEP_SECONDS, WitnessWait
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
@@ -332,6 +332,13 @@ class Node:
             spare = Spare(self.catalog, peers, self.config.replacement_delay_seconds)
             loops.append(run_periodically(spare.request_replacement, 1.0))
             activities.append(retry_until_available("saving roles", spare.wait_until_assigned))
+            directory = self.config.data_directory / PART_TYPES_DIRECTORY_NAME
+            readmission = SpareReadmission(self.catalog, peers, directory)
+            self.reporter.add_problem_source(readmission.list_problems)
+            loops.append(run_periodically(readmission.request_readmission, 1.0))
+        else:
+            waiting = functools.partial(wait_until_unassigned, self.catalog, self.config.member)
+            activities.append(retry_until_available("saving roles", waiting))
         self.scoring.start()
         try:
             await run_until_first_ends(*activities)

@@ -24,7 +24,12 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, NODES, READERS, Endpoint
 from refbank.server.cluster import administration, keys
-from refbank.server.cluster.spares import REPLACEMENT_PATH, ReplacementRequest
+from refbank.server.cluster.spares import (
+    READMISSION_PATH,
+    REPLACEMENT_PATH,
+    ReadmissionRequest,
+    ReplacementRequest,
+)
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
@@ -58,6 +63,7 @@ class AdministrationApi:
             Endpoint("GET", "/v1/status", self.get_status, READERS),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
             Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
+            Endpoint("POST", READMISSION_PATH, self.readmit_spare, NODES),
         ]
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -124,6 +130,13 @@ class AdministrationApi:
         await self._node.rejoin.remove_member(
             node_id, query.revision, is_replaced=query.is_replaced
         )
+        return await self._announce_members()
+
+    async def readmit_spare(self, request: web.Request) -> web.Response:
+        message = await read_message(request, ReadmissionRequest)
+        if self._node.rejoin is None:
+            raise UnavailableError(f"node {self._node.config.node_id} has no storage role")
+        await self._node.rejoin.readmit_spare(message.spare_id, message.group)
         return await self._announce_members()
 
     async def replace_with_spare(self, request: web.Request) -> web.Response:

@@ -93,7 +93,10 @@ class Membership:
         self,
         change: Callable[[list[Member], TransactionResult], Awaitable[list[Member]]],
         revision: int | None = None,
+        *,
+        has_orphans: bool = False,
     ) -> None:
+        """`has_orphans` is the orphan marker of each added storage node."""
         while True:
             checked_keys = [keys.MEMBERS, keys.LAST_PART_TYPE]
             snapshot = await self._metadata.transact(
@@ -119,7 +122,7 @@ class Membership:
             removed = [m for m in members if m.group is not None and m not in changed]
             puts |= {keys.DISK_RESETS + member.node_id: b"" for member in removed}
             for added in (m for m in changed if m.group is not None and m not in members):
-                puts |= encode_orphan_marker(added.node_id, has_orphans=False)
+                puts |= encode_orphan_marker(added.node_id, has_orphans=has_orphans)
             result = await self._metadata.transact(
                 conditions={key: snapshot.get_revision(key) for key in checked_keys}, puts=puts
             )
@@ -131,6 +134,32 @@ class Membership:
         asked = [member for member in members if member.node_id in node_ids]
         replies = await asyncio.gather(*map(self._exchange.exchange_with_peer, asked))
         return {m.node_id for m, r in zip(asked, replies, strict=True) if r and r.is_admitted}
+
+    async def _check_addition(self, members: Sequence[Member], member: Member) -> None:
+        admitted_ids = await self._find_admitted_ids(members, member)
+        for name, node_ids in _list_quorum_sets(members, member).items():
+            keeps_majority = _has_majority(node_ids | {member.node_id}, admitted_ids)
+            absent_ids = sorted(node_ids - admitted_ids)  # empty if one node grows to two
+            if absent_ids and _has_majority(node_ids, admitted_ids) and not keeps_majority:
+                raise ConflictError(
+                    f"adding node {member.node_id} would leave {name} without a majority; "
+                    f"first start or remove {', '.join(absent_ids)}"
+                )
+
+    async def readmit_spare(self, spare_id: str, group: str) -> None:
+        """Add a spare that may hold orphans to `group`, without a vote."""
+
+        async def assign_group(members: list[Member], _: TransactionResult) -> list[Member]:
+            spare = next((m for m in members if m.node_id == spare_id and m.is_spare), None)
+            if spare is None:
+                return members  # An earlier request has succeeded.
+            if not any(member.group == group for member in members):
+                raise InvalidInputError(f"group={group!r} has no member")
+            assigned = msgspec.structs.replace(spare, group=group)
+            await self._check_addition(members, assigned)
+            return [assigned if member == spare else member for member in members]
+
+        await self._change_members(assign_group, has_orphans=True)
 
     async def add_member(self, member: Member, revision: int | None = None) -> None:
         """List `member`. When its node starts, it catches up and joins etcd by itself."""
@@ -155,15 +184,7 @@ class Membership:
             check_member_names(member, members)
             if member.is_voter and sum(m.is_voter for m in members) >= MAX_VOTER_COUNT:
                 raise ConflictError(f"at most {MAX_VOTER_COUNT} nodes vote; set voting=false")
-            admitted_ids = await self._find_admitted_ids(members, member)
-            for name, node_ids in _list_quorum_sets(members, member).items():
-                keeps_majority = _has_majority(node_ids | {member.node_id}, admitted_ids)
-                absent_ids = sorted(node_ids - admitted_ids)  # empty if one node grows to two
-                if absent_ids and _has_majority(node_ids, admitted_ids) and not keeps_majority:
-                    raise ConflictError(
-                        f"adding node {member.node_id} would leave {name} without a majority; "
-                        f"first start or remove {', '.join(absent_ids)}"
-                    )
+            await self._check_addition(members, member)
             return [*members, member]
 
         await self._change_members(insert_member, revision)

@@ -138,6 +138,9 @@ class Rejoin:
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
         await self._membership.replace_with_spare(failed_id, spare_id)
 
+    async def readmit_spare(self, spare_id: str, group: str) -> None:
+        await self._membership.readmit_spare(spare_id, group)
+
     async def run(self) -> None:
         """Run until cancelled, which stops etcd."""
         try:

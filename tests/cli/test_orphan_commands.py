@@ -82,6 +82,23 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
     assert client.list_orphans() == []
 
 
+def test_a_second_recovery_keeps_restored_and_undecided_orphans_apart(cli, cluster, orphan_ids):
+    client = cluster.create_client()
+    cluster.start_node(2)
+    wait_until_listed(client, orphan_ids)
+    (restored,) = wait_until(
+        lambda: client.restore_orphans("door", orphan_ids[:1], **LIMIT), **LIMIT
+    )
+    for index in (0, 1):
+        cluster.stop_node(index)
+    cli.read_text("cluster", "recover", "--yes", "-c", cluster.get_config_path(0))
+    for index in (0, 1):
+        cluster.start_node(index)
+    version = client.wait_until_published(restored.receipt, **LIMIT)
+    assert len(client.export_vector_ids("door", version, **LIMIT)) == 10
+    wait_until_listed(client, orphan_ids[1:])
+
+
 def test_a_returning_node_repeats_exactly_the_lost_removals(cli, cluster, create_rows):
     client = cluster.create_client()
 

@@ -179,13 +179,14 @@ async def test_a_second_recovery_keeps_the_recorded_removals_of_an_orphan(nodes)
     assert [e.row_indices for e in entries if isinstance(e, Withdrawal)] == [(1,), (3,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="restored without a decision"),
-    reason="a recovery cannot tell earlier orphans from the entries that an outdated store lacks",
-)
 async def test_a_second_recovery_leaves_an_undecided_orphan_out_of_the_ledger(nodes):
+    await nodes[0].coordinator.write_catalog({}, {keys.EPOCH: b"5"})  # of the first recovery
     assert not await recover_orphan(nodes[0], {}), "restored without a decision"
+
+
+async def test_a_recovery_keeps_a_commit_that_a_store_of_the_same_epoch_has_lost(nodes):
+    (entry,) = await recover_orphan(nodes[0], {})
+    assert entry.receipt.contribution_id == CONTRIBUTION_ID
 
 
 async def test_a_former_archive_is_no_cache_before_its_search_for_orphans(nodes, tmp_path):

@@ -32,7 +32,13 @@ from refbank.server.cluster.catalog import Catalog, Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.ingest.orphans import read_upload
 from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
-from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_entry_time
+from refbank.server.ledger.tail import (
+    Entry,
+    Tail,
+    format_entry_keys,
+    get_contribution_id,
+    get_entry_time,
+)
 from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
 from refbank.server.ledger.withdrawn_approvals import select_late_withdrawals
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -232,10 +238,15 @@ class TailRecovery:
         own_copies = await self._read_copies(self._peers.member)
         by_id = {item.part_type_id: item for item in self._catalog.part_types.values()}
         known_ids = {*by_id}.union(*(reply.entries for reply in replies))
+        undecided_ids: set[str] = set()
         for part_type_id in sorted(known_ids - self._catalog.tombstones.keys()):
             part_type = by_id.get(part_type_id)
             name = part_type.name if part_type else part_type_id
             copies = [e for r in (*replies, own_copies) for e in r.entries.get(part_type_id, ())]
+            # A restored or resent contribution has the same ID, but is another entry.
+            undecided = {e for r in replies for e in r.undecided.get(part_type_id, ())}
+            undecided_ids.update(map(get_contribution_id, undecided))
+            copies = [entry for entry in copies if entry not in undecided]
             entries = order_entries(Tail.decode(old_records, name).list_entries(), copies)
             if part_type is None:
                 result.dropped += entries
@@ -255,4 +266,5 @@ class TailRecovery:
                 kept = result.entries[name]
                 removals = await self._list_recorded_removals(name, kept, old_records)
                 result.entries[name] = order_entries(kept, removals)
+        result.dropped = [e for e in result.dropped if get_contribution_id(e) not in undecided_ids]
         return result

@@ -302,6 +302,7 @@ class Archive:
             async with self._catch_up_lock:
                 if discard_count == self._discard_count:
                     await self._update_orphans(entries, tail)
+                    await asyncio.to_thread(self.copies.update_undecided, self.orphans, epoch)
                     await self._delete_published_copies(entries)
                     break
         await asyncio.to_thread(self.copies.write_entries, tail.list_entries())

@@ -56,6 +56,7 @@ class NodeCopies(msgspec.Struct, frozen=True, kw_only=True):
 
     entries: EntriesByPartType = {}
     initialized_names: set[str] = set()  # see EntryCopies.mark_initialized
+    undecided: dict[str, list[Contribution]] = {}  # see EntryCopies.update_undecided
 
 
 def get_entry_key(entry: Entry) -> tuple[str, str]:
@@ -100,6 +101,23 @@ class EntryCopies:
         self.directory = part_type_directory / "entries"
         self.marker_path = self.directory / "initialized"
         self._orphan_ids_path = self.directory / "orphan-ids"
+        self._undecided_path = self.directory / "undecided"
+
+    def read_undecided(self) -> list[Contribution]:
+        content = read_checked_file(self._undecided_path)
+        return msgspec.json.decode(content or b"[]", type=list[Contribution])
+
+    def update_undecided(self, orphans: Sequence[Entry], epoch: int) -> None:
+        """Record the `orphans` that predate `epoch`, which a further recovery does not restore.
+
+        Later ones are commits that a store on old disks has lost, and a recovery keeps those.
+        """
+        recorded = set(self.read_undecided())
+        undecided = {entry for entry in orphans if isinstance(entry, Contribution)}
+        if (self.read_epoch() or 0) >= epoch:
+            undecided &= recorded
+        if undecided != recorded:
+            write_checked_file(self._undecided_path, msgspec.json.encode(undecided))
 
     def read_orphan_ids(self) -> set[str]:
         content = read_checked_file(self._orphan_ids_path)
@@ -177,4 +195,5 @@ def read_all_copies(data_directory: Path) -> NodeCopies:
     return NodeCopies(
         entries={name: copies.list_entries() for name, copies in by_name.items()},
         initialized_names={name for name, copies in by_name.items() if copies.marker_path.exists()},
+        undecided={name: copies.read_undecided() for name, copies in by_name.items()},
     )

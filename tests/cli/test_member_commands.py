@@ -10,12 +10,12 @@ from unittest.mock import Mock
 import pytest
 
 from refbank import Client
-from refbank.deployment.certificates import create_authority
 from refbank.deployment.cluster_directory import ClusterDirectory, write_config_file
 from refbank.deployment.processes import NodeProcess
 from refbank.protocol.config_files import read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.server.config import read_node_config
+from refbank.server.network.certificates import create_authority
 from refbank.server.rejoin.state import StateFile
 from refbank.system.files import AtomicFile
 from refbank.testing import LocalCluster

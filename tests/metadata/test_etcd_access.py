@@ -6,10 +6,10 @@ import ssl
 import pytest
 from aiohttp import web
 
-from refbank.deployment import certificates
 from refbank.deployment.topology import NodeSpec, get_host
 from refbank.errors import UnavailableError
 from refbank.server.etcd.node_certificates import NodeCertificates
+from refbank.server.network import certificates
 from refbank.storage.etcd_client import EtcdClient
 
 # On Linux, connections to these addresses come from 127.0.0.1.

@@ -15,8 +15,8 @@ import pytest
 from cryptography import x509
 from prometheus_client.parser import text_string_to_metric_families
 
-from refbank.deployment import certificates
 from refbank.protocol.stations import StationReport
+from refbank.server.network import certificates
 from refbank.testing import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]

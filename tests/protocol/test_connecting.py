@@ -7,9 +7,9 @@ import ssl
 import numpy as np
 import pytest
 
-from refbank.deployment.certificates import create_authority, issue_node_certificate
 from refbank.protocol import transport as transport_module
 from refbank.protocol.transport import NodeUnreachableError, Transport
+from refbank.server.network.certificates import create_authority, issue_node_certificate
 
 
 async def test_a_tls_handshake_may_outlast_the_connect_timeout(tmp_path, monkeypatch):

@@ -10,11 +10,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from refbank.deployment.certificates import create_authority, issue_node_certificate
 from refbank.server.api import pacing
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.frame_connections import FrameConnection
 from refbank.server.network import openssl
+from refbank.server.network.certificates import create_authority, issue_node_certificate
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.streams import PythonTlsStream, Stream
 from refbank.server.scoring.workers import ScoringWorkers

@@ -14,7 +14,6 @@ from refbank.cli import members as member_commands
 from refbank.cli import secret as secret_commands
 from refbank.cli.options import DEFAULT_CONFIG, DEFAULT_DIRECTORY, DirectoryOption, JsonOption
 from refbank.cli.output import create_progress, format_time, print_json, print_table
-from refbank.deployment.certificates import NODE_LIFETIME
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.processes import NodeProcess, wait_until_ready, warm_kernel_cache
@@ -32,6 +31,7 @@ from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import read_config_file
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.config import read_node_config
+from refbank.server.network.certificates import NODE_LIFETIME
 
 DEFAULT_NODE_COUNT = 3
 

@@ -20,15 +20,6 @@ from typing import Any
 
 import msgspec
 
-from refbank.deployment.certificates import (
-    NODE_LIFETIME,
-    KeyPair,
-    create_authority,
-    is_matching_pair,
-    issue_node_certificate,
-    read_certificates,
-    renew_node_certificate,
-)
 from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.deployment.topology import MetadataKind, check_members, choose_listen_host, get_host
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
@@ -38,6 +29,15 @@ from refbank.protocol.credentials import read_public_key
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
+from refbank.server.network.certificates import (
+    NODE_LIFETIME,
+    KeyPair,
+    create_authority,
+    is_matching_pair,
+    issue_node_certificate,
+    read_certificates,
+    renew_node_certificate,
+)
 from refbank.system.files import create_directory, replace_file, write_file_atomically
 
 CLUSTER_FORMAT_VERSION = 1

@@ -18,7 +18,6 @@ from pathlib import Path
 import msgspec
 
 from refbank.banks.version_numbers import compute_unused_version
-from refbank.deployment.offline_store import OfflineStore
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
 from refbank.deployment.surviving_stores import merge_snapshots, request_snapshot
 from refbank.errors import (
@@ -56,6 +55,7 @@ from refbank.server.cluster.peers import (
 from refbank.server.cluster.spares import apply_assigned_roles
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import NodeConfig
+from refbank.server.etcd.offline_store import OfflineStore
 from refbank.server.identity.join_decision import IdentityReport
 from refbank.server.identity.label import (
     FOREIGN_DISK_ADVICE,

@@ -8,7 +8,6 @@ from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
-from refbank.deployment.offline_store import RECOVERED_KEYS
 from refbank.errors import RefbankError
 from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.messages import Member, Tombstone
@@ -16,6 +15,7 @@ from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch, decode_tombstones
 from refbank.server.config import NodeConfig
+from refbank.server.etcd.offline_store import RECOVERED_KEYS, STORE_SNAPSHOT_PATH
 from refbank.server.ingest.orphans import select_withdrawals
 from refbank.server.ledger.held_uploads import HeldEntry, list_held_keys
 from refbank.server.rejoin.stores import create_ssl_context
@@ -23,7 +23,6 @@ from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.etcd_store import encode_cached_read, run_transaction
 from refbank.storage.metadata import Record, TransactionResult
 
-STORE_SNAPSHOT_PATH = "/internal/store-snapshot"
 _SNAPSHOT_TIMEOUT_SECONDS = 180.0
 # A station's withdrawn approvals are read only if it has a quota key.
 _UNION_KEYS = (keys.CREDENTIALS, keys.UNMATCHED_RETRACTIONS, keys.WITHDRAWN_APPROVALS, keys.QUOTAS)

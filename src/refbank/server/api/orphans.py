@@ -8,8 +8,6 @@ from pathlib import Path
 
 from aiohttp import web
 
-from refbank.deployment.offline_store import OfflineStore
-from refbank.deployment.surviving_stores import STORE_SNAPSHOT_PATH
 from refbank.errors import NotFoundError
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
@@ -21,6 +19,7 @@ from refbank.server.archive.entry_copies import (
     MISSING_BLOBS_PATH,
     read_all_copies,
 )
+from refbank.server.etcd.offline_store import STORE_SNAPSHOT_PATH, OfflineStore
 from refbank.server.ingest.orphans import ORPHAN_BLOB_PATH, ORPHANS_PATH
 from refbank.server.node import Node
 

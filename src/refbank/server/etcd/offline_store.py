@@ -10,7 +10,6 @@ from pathlib import Path
 
 import msgspec
 
-from refbank.deployment.certificates import create_authority, issue_node_certificate
 from refbank.errors import (
     ConflictError,
     ForeignClusterError,
@@ -24,6 +23,7 @@ from refbank.server.identity.label import (
     load_identity,
 )
 from refbank.server.identity.store import check_store_records
+from refbank.server.network.certificates import create_authority, issue_node_certificate
 from refbank.server.rejoin.state import EtcdOrigin
 from refbank.server.rejoin.stores import create_revision_marks, create_ssl_context
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
@@ -33,6 +33,7 @@ from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
 from refbank.system.files import sync_directory, write_file_atomically
 
+STORE_SNAPSHOT_PATH = "/internal/store-snapshot"
 RECOVERED_KEYS = (keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS, keys.FIRST_VERSION)
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 _ETCD_START_TIMEOUT_SECONDS = 60.0

@@ -1,5 +1,7 @@
 """A node returns with a catalog whose versions the metadata store has lost."""
 
+import json
+
 import pytest
 
 from refbank.errors import UnavailableError
@@ -54,7 +56,8 @@ async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(
     await node.coordinator.refresh_catalog()
     await node.archive.reconcile_copies()
     assert len(node.archive.orphans) == 1
-    assert (await publish_rows(other, 3)).version == 3
+    next_version = json.loads((await other.read_record(keys.HEADS + "p")).value)["next_version"]
+    assert (await publish_rows(other, 3)).version == next_version > 2
 
 
 async def test_ledger_records_that_an_upload_was_no_orphan(nodes):

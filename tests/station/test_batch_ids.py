@@ -33,3 +33,16 @@ def test_a_batch_id_of_another_disk_names_no_part(line, monkeypatch, has_image, 
             station.withdraw_batch(batch_id)
         assert station.get_state().withdrawn_batch_ids == own_ids
     assert new_id < 2**53
+
+
+@pytest.mark.xfail(strict=True, reason="both disks have issued that ID, so it names two parts")
+def test_a_batch_id_that_two_disks_issued_before_release_0_5_withdraws_nothing(
+    line, consecutive_batch_ids
+):
+    line.create_part_type()
+    with line.open_station(directory_name="replaced") as station:
+        lost_id = station.add_approved_patches(line.sample_patches(20, 5))
+    with line.open_station() as station:
+        station.add_approved_patches(line.sample_patches(20))
+        with pytest.raises(errors.NotFoundError):
+            station.withdraw_batch(lost_id)

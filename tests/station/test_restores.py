@@ -569,3 +569,20 @@ def test_a_rejected_upload_stays_unpublished_after_a_restore_if_its_response_was
         for receipt in station.sync_contributions():
             line.client.wait_until_published(receipt)
     assert line.compute_distances(defect).min() > 2, "the rejected upload is published"
+
+
+def test_adoption_discards_the_previous_clusters_floor_in_the_client(clientless_line, clusters):
+    line = clientless_line
+    line.publish_vectors(line.sample_patches(20))
+    with clusters.open_station() as station:
+        assert station.get_state().floor_version == 2
+    previous_head = line.client.get_manifest(line.part_type)
+    clusters.start_cluster()
+    line.create_part_type()
+    line.publish_vectors(part := line.sample_patches(20))
+    # A Station that opens during an outage does this.
+    line.client.raise_floor(line.part_type, previous_head.version, previous_head.digest)
+    cluster_id = line.client.get_cluster_identity().cluster_id
+    with line.open_station("s1", client=line.client, adopt_cluster_id=cluster_id):
+        assert line.client.get_floor(line.part_type)[0] == 1
+        assert line.client.score_patches(line.part_type, part).version == 1

@@ -153,6 +153,7 @@ class Client:
     prepare_scoring = _make_blocking(AsyncClient.prepare_scoring)
     get_floor = _make_blocking(AsyncClient.get_floor)
     raise_floor = _make_blocking(AsyncClient.raise_floor)
+    discard_floor = _make_blocking(AsyncClient.discard_floor)
     create_part_type = _make_blocking(AsyncClient.create_part_type)
     get_part_type = _make_blocking(AsyncClient.get_part_type)
     list_part_types = _make_blocking(AsyncClient.list_part_types)

@@ -203,6 +203,8 @@ class Components:
                 raise
             # Version numbers start again. Storing the identity also syncs both deletions.
             (self.directory / CALIBRATION_FILE_NAME).unlink(missing_ok=True)
+            if self._floor.value is not None:  # An earlier Station may have given it to the client.
+                self.bank.client.discard_floor(self.options.part_type, *self._floor.value)
             self._floor.delete_floor()
             self.bank.part_type_binding.unbind_part_type()
             self.binding.store_identity(observed)

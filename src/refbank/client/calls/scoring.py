@@ -74,6 +74,7 @@ class ScoringCalls(BaseCalls):
         excluded_ids = convert_excluded_ids(excluded_vector_ids, len(rows))
         scorer = self._get_scorer(part_type)
         priority = select_priority(priority, len(rows))
+        timeout_seconds = None if timeout_seconds is None else float(timeout_seconds)
         async with scorer.outage_guard.guard_call() if fail_fast else contextlib.nullcontext():
             with quote_shape(array.shape, "patches"):
                 return await scorer.score_patches(
@@ -130,3 +131,7 @@ class ScoringCalls(BaseCalls):
 
     async def raise_floor(self, part_type: str, version: int, digest: str) -> None:
         self._get_scorer(part_type).raise_floor(version, digest)
+
+    async def discard_floor(self, part_type: str, version: int, digest: str) -> None:
+        """Undo `raise_floor` with another cluster's `version` and `digest`. Other floors stay."""
+        self._get_scorer(part_type).discard_floor(version, digest)

@@ -83,6 +83,10 @@ class RemoteScorer:
         if self.floor is None or version > self.floor[0]:
             self.floor = (version, digest)
 
+    def discard_floor(self, version: int, digest: str) -> None:
+        if self.floor == (version, digest):
+            self.floor = None
+
     def get_route(self) -> Route:
         assert self._route is not None
         return self._route

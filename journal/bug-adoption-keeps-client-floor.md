@@ -1,0 +1,16 @@
+# An adoption left the previous floor in the Client
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** After `adopt_cluster_id` with a reused Client, the station was ready, but every sync
+waited for a version of the previous cluster.
+
+**Cause.** A Station that opens in an outage gives its floor to the Client before it knows the cluster.
+The adoption deleted only the floor of the station.
+
+**Fix.** The adoption also discards the floor of the Client if its version and digest equal those of
+the deleted floor. The opening then raises it to the new head.
+
+**Cost.** One more client method, `discard_floor`.
+
+**Test.** `test_adoption_discards_the_previous_clusters_floor_in_the_client`.

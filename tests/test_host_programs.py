@@ -208,3 +208,17 @@ def test_blas_thread_count_that_the_program_saves_meanwhile_is_its_own():
         saved_count = get_blas_thread_count()
     set_blas_thread_count(saved_count)
     assert get_blas_thread_count() == 3
+
+
+def test_forked_child_that_opens_no_connection_exits_normally(run_program):
+    run_program("""
+        from refbank import Client
+
+        with Client.from_config(sys.argv[1]) as client:
+            client.list_part_types()
+            for _ in range(5):
+                if (child_id := os.fork()) == 0:
+                    sys.exit()
+                assert os.waitpid(child_id, 0)[1] == 0
+        print("done")
+    """)

@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import asyncio
 import atexit
+import contextlib
 import random
+import socket
+import sys
 import threading
 import weakref
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar, cast
 
+from refbank.forks import reset_after_forks
 from refbank.thread_pool import ThreadPool
 
 T = TypeVar("T")
@@ -34,6 +38,20 @@ def _stop_loop_threads() -> None:
         if thread.is_alive():  # A forked child has none of its parent's threads.
             request_stop()
             thread.join(_EXIT_TIMEOUT_SECONDS)
+
+
+def _restart_libuv_threads() -> None:
+    """At exit, libuv joins its pool's threads, which crashes a forked child that lacks them.
+
+    The child's first request to the pool starts new threads. This one needs no name server.
+    """
+    if uvloop := sys.modules.get("uvloop"):
+        with contextlib.closing(uvloop.new_event_loop()) as loop:
+            flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
+            loop.run_until_complete(loop.getnameinfo(("127.0.0.1", 0), flags))
+
+
+reset_after_forks(lambda: atexit.register(_restart_libuv_threads))
 
 
 def create_event_loop() -> asyncio.AbstractEventLoop:

@@ -55,3 +55,12 @@ def test_masked_patches_are_not_approved(line, station):
     with pytest.raises(InvalidInputError, match="masked"):
         station.add_approved_patches(patches)
     assert station.get_state().patch_count == 0
+
+
+def test_refusal_of_an_ambiguous_grid_names_a_conversion_that_works(line, station):
+    grids = [line.sample_patches(128).reshape(4, 32, 8) for _ in range(9)]
+    with line.open_station("s2", min_patch_count=20) as other:
+        with pytest.raises(InvalidInputError, match=r"reshape\(-1, 8\)"):
+            other.calibrate_threshold(grids, 0.1)
+        other.calibrate_threshold([grid.reshape(-1, 8) for grid in grids], 0.1)
+        assert other.inspect_part(np.resize(line.export_bank(), (4, 32, 8))).outcome == "pass"

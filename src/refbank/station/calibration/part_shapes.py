@@ -32,7 +32,7 @@ def check_grid_width(shape: tuple[int, ...], min_count: int, max_count: int, nam
     if len(shape) >= 3 and max(min_count, 2) <= shape[-2] <= max_count < shape[-3] * shape[-2]:
         raise InvalidInputError(
             f"{name} has shape {shape}, which is {shape[-3]} parts of {shape[-2]} patches; "
-            f"{_EXPECTED}"
+            f"{_EXPECTED}. If it is the grid of one part, pass it as part.reshape(-1, {shape[-1]})"
         )
 
 

@@ -10,3 +10,6 @@ row that had a missing value.
 could be data, so the message asks to check `skiprows`. Quoted values now convert too. No cost.
 
 **Test.** `test_the_conversion_of_a_csv_file_skips_exactly_its_header`.
+
+A tester of the clients found the same fault after a `sep=,` line. Such lines and comments may now precede
+the header: `test_csv_conversion_skips_a_pandas_header_after_a_separator_line`.

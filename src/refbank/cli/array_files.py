@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from refbank.cli.foreign_formats import describe_archive, describe_file
 from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
-from refbank.protocol.npy import decode_array
+from refbank.protocol.npy import decode_array, encode_array
 from refbank.system.files import check_suffix, open_private_file
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -139,5 +139,5 @@ def write_arrays(arrays: dict[Path, NDArray[Any]]) -> None:
     with contextlib.ExitStack() as stack:
         for path, array in arrays.items():
             file = stack.enter_context(open_private_file(path))
-            np.save(file, array, allow_pickle=False)
+            file.writelines(encode_array(array))
             file.flush()

@@ -33,7 +33,7 @@ from refbank.cli.selection import (
 )
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
-from refbank.errors import InvalidInputError, NotFoundError
+from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
 
 application = typer.Typer()
@@ -129,12 +129,21 @@ def show_contribution(
 def trace_vector(
     part_type: PartTypeArgument,
     vector_id: Annotated[int, typer.Argument(min=0, help="A nearest row from `refbank score`.")],
+    from_quorum: Annotated[
+        bool, typer.Option(help="Without a quorum, a recent retraction may be missing.")
+    ] = True,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Show the contribution, station, approval batch, part and patch behind a bank row."""
     with open_client(config) as client:
-        _print_record(client.trace_vector(part_type, vector_id), as_json)
+        try:
+            record = client.trace_vector(part_type, vector_id, from_quorum=from_quorum)
+        except UnavailableError as error:
+            if not from_quorum:
+                raise
+            raise UnavailableError(f"{error}; --no-from-quorum reads one node's record") from error
+    _print_record(record, as_json)
 
 
 def _print_selected(records: Sequence[ContributionRecord], as_json: bool) -> None:

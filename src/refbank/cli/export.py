@@ -16,7 +16,7 @@ from refbank.cli.options import (
     VersionOption,
     open_client,
 )
-from refbank.cli.output import create_progress, print_fields, print_json
+from refbank.cli.output import create_progress, print_fields, print_json, redirect_summary
 
 
 def export_version(
@@ -44,11 +44,12 @@ def export_version(
         else:
             ids = client.export_vector_ids(part_type, manifest.version)
             write_arrays({file: vectors, vector_ids: ids})
-    (print_json if as_json else print_fields)(
-        {
-            "version": manifest.version,
-            "digest": manifest.digest,
-            "row_count": manifest.row_count,
-            "dimension": manifest.dimension,
-        }
-    )
+    with redirect_summary(file, vector_ids):
+        (print_json if as_json else print_fields)(
+            {
+                "version": manifest.version,
+                "digest": manifest.digest,
+                "row_count": manifest.row_count,
+                "dimension": manifest.dimension,
+            }
+        )

@@ -36,7 +36,8 @@ def _count_header_lines(text: str, match: re.Match[str], delimiter: str | None) 
     for index, line in enumerate(lines := text[: match.end()].split("\n")):
         cells = [cell for item in line.split(delimiter) if (cell := item.strip(' "\r'))]
         # pandas names the columns 0, 1, 2 and so on.
-        if index == 0 and cells == list(map(str, range(len(cells)))):
+        is_first_row = all(item.startswith(("sep=", '"sep=', "#")) for item in lines[:index])
+        if is_first_row and cells == list(map(str, range(len(cells)))):
             continue
         if any(map(_NUMBER.fullmatch, cells)) and not line.startswith("#"):
             return index

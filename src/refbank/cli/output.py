@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
+import os
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -65,6 +68,16 @@ def print_fields(fields: Mapping[str, object]) -> None:
     width = max(map(len, fields))
     for name, value in fields.items():
         print(f"{name:{width}}  {format_value(value)}")
+
+
+def redirect_summary(*output_paths: Path | None) -> contextlib.AbstractContextManager[object]:
+    """Print to standard error if one of `output_paths` is the file or pipe of standard output."""
+    for path in filter(None, output_paths):
+        with contextlib.suppress(OSError):  # Standard output may have no descriptor.
+            is_same_file = os.path.samestat(path.stat(), os.fstat(sys.stdout.fileno()))
+            if is_same_file and not path.is_char_device():
+                return contextlib.redirect_stdout(sys.stderr)
+    return contextlib.nullcontext()
 
 
 def create_progress() -> progress.Progress:

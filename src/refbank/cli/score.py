@@ -28,7 +28,7 @@ from refbank.cli.options import (
     VersionOption,
     open_client,
 )
-from refbank.cli.output import create_progress, print_json, print_records
+from refbank.cli.output import create_progress, print_json, print_records, redirect_summary
 from refbank.errors import InvalidInputError
 from refbank.protocol.scores import ScoreResult
 from refbank.system.files import check_suffix
@@ -200,25 +200,26 @@ def score_file(
         write_arrays({output: result.distances.reshape(array.shape[:-1])})
     if write_heat_maps is not None:
         write_heat_maps(parts)
-    if as_json:
-        print_json(
+    with redirect_summary(output, heat_map):
+        if as_json:
+            print_json(
+                {
+                    "version": result.version,
+                    "digest": result.digest,
+                    "parts": scores,
+                    "distances": result.distances.tolist(),
+                    "vector_ids": result.vector_ids.tolist(),
+                }
+            )
+            return
+        print_records(
             {
-                "version": result.version,
-                "digest": result.digest,
-                "parts": scores,
-                "distances": result.distances.tolist(),
-                "vector_ids": result.vector_ids.tolist(),
-            }
+                "Part": lambda s: s.part_index,
+                "Patches": lambda _: patch_count,
+                "Score": lambda s: s.score,
+                "Farthest patch": lambda s: s.patch_index,
+                "Nearest vector": lambda s: s.vector_id,
+                "Version": lambda _: version,
+            },
+            scores,
         )
-        return
-    print_records(
-        {
-            "Part": lambda s: s.part_index,
-            "Patches": lambda _: patch_count,
-            "Score": lambda s: s.score,
-            "Farthest patch": lambda s: s.patch_index,
-            "Nearest vector": lambda s: s.vector_id,
-            "Version": lambda _: version,
-        },
-        scores,
-    )

@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from refbank.cli.options import JsonOption
-from refbank.cli.output import format_time, format_value, print_fields, print_json
+from refbank.cli.output import format_time, format_value, print_fields, print_json, redirect_summary
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.server.logs import configure_logging
@@ -63,7 +63,8 @@ def export_calibration(
     check_suffix(path, ".zip")
     directory = state_directory or read_service_config(config).state_directory
     properties = read_stored_properties(directory / DATABASE_FILE_NAME)
-    _print_calibration(export_to_file(directory, properties, path), as_json)
+    with redirect_summary(path):
+        _print_calibration(export_to_file(directory, properties, path), as_json)
 
 
 @application.command("import-calibration")

@@ -24,6 +24,8 @@ from refbank.cli.options import (
 from refbank.cli.output import create_progress, print_json
 from refbank.system.cores import count_available_cores
 
+_SURVEY_TIMEOUT_SECONDS = 10.0  # A survey needs no quorum, but waits for every unresponsive node.
+
 
 def verify_bank(
     part_type: PartTypeArgument,
@@ -46,7 +48,10 @@ def verify_bank(
         client = resources.enter_context(open_client(config))
         progress = resources.enter_context(create_progress())
         manifest = client.get_manifest(part_type, version)
-        is_head = version is None or client.list_manifests(part_type, 1)[0].version == version
+        is_head = (
+            version is None
+            or version >= client.survey_heads(part_type, timeout_seconds=_SURVEY_TIMEOUT_SECONDS)[0]
+        )
         if cache_directory is None:
             cache_directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         store = PartTypeStore(cache_directory.absolute() / part_type)

@@ -92,7 +92,7 @@ class AuditTrail:
                 lambda: self._stored_count >= expected_count or self.error, _FLUSH_TIMEOUT_SECONDS
             )
             queued = list(self._queue)
-        return read_all_records(self._path.parent, validate_part_id(part_id), limit, queued)
+        return read_all_records(self._path.parent, validate_part_id(part_id), int(limit), queued)
 
     def _close_writer(self) -> None:
         if self._writer is not None:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import shutil
-import tempfile
 import zipfile
 import zlib
 from collections.abc import Iterator
@@ -23,7 +22,7 @@ from refbank.station.calibration.parts_file import PartsFile, list_intact_paths
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import Properties
 from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
-from refbank.system.files import replace_file, sync_file
+from refbank.system.files import open_private_file
 from refbank.vectors import Vectors
 
 EXPORT_FORMAT_VERSION = 1
@@ -69,7 +68,7 @@ def _get_part_type_id(properties: Properties) -> str:
     return properties.part_type_id or properties.part_type
 
 
-def _write_export(directory: Path, properties: Properties, output: Path) -> Calibration:
+def _write_export(directory: Path, properties: Properties, output: IO[bytes]) -> Calibration:
     stored = read_stored_calibration(directory)
     if stored is None or not (paths := list_intact_paths(directory, stored[1])):
         raise NotFoundError(f"state_directory={directory} holds no intact calibration")
@@ -105,12 +104,8 @@ def export_to_file(directory: Path, properties: Properties, path: Path) -> Calib
     """Export the state in `directory`, which a Station may be using, atomically and privately."""
     if not path.absolute().parent.is_dir():
         raise InvalidInputError(f"cannot write {path}: its directory does not exist")
-    with tempfile.TemporaryDirectory(dir=path.absolute().parent) as name:
-        (temporary_path := Path(name, path.name)).touch(mode=0o600)
-        calibration = _write_export(directory, properties, temporary_path)
-        sync_file(temporary_path)
-        replace_file(temporary_path, path.absolute())
-    return calibration
+    with open_private_file(path) as output:
+        return _write_export(directory, properties, output)
 
 
 def check_origin(header: ExportHeader, properties: Properties, allow_other_station: bool) -> None:

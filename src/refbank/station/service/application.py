@@ -5,6 +5,7 @@ from __future__ import annotations
 import hmac
 import logging
 import typing
+import urllib.parse
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -12,6 +13,7 @@ from aiohttp import web
 
 from refbank.errors import (
     AuthenticationError,
+    InvalidInputError,
     NotFoundError,
     RefbankError,
     UnavailableError,
@@ -27,10 +29,19 @@ _ENCODER = msgspec.json.Encoder(enc_hook=lambda array: array.tolist())  # NaN be
 logger = logging.getLogger(__name__)
 
 
+def _check_url_encoding(url: str) -> None:
+    """aiohttp replaces undecodable bytes, which would make different part IDs equal."""
+    try:
+        urllib.parse.unquote_to_bytes(url).decode()
+    except UnicodeError as error:
+        raise InvalidInputError(f"the URL {url!r:.200} is not percent-encoded UTF-8") from error
+
+
 def _create_handler(api: StationApi, operation: Operation) -> Handler:
     query_type = typing.get_type_hints(operation.handler)["query"]
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
+        _check_url_encoding(request.raw_path)
         query = parse_parameters({**request.query, **request.match_info}, query_type)
         result = await operation.handler(api, request, query)
         if isinstance(result, web.StreamResponse):

@@ -14,7 +14,11 @@ column, which would fail the writes of 0.4.0 during an upgrade.
 
 **Cost.** One more row for each write, and one more lookup for each record read; neither was timed. After one
 corrupt record, a recovery loses the list of credentials and the held uploads, and says so. Records from
-earlier releases are unchecked until they are written again. A corrupt key is found only by a read whose range
-includes it.
+earlier releases are unchecked until they are written again.
 
-**Tests.** `test_a_corrupt_record_is_refused`, `test_a_corrupt_tail_entry_in_sqlite_does_not_replace_its_copy`.
+**A first fix missed keys.** An independent tester flipped one bit of a part type's key in the file. The key left
+the range of every read, and the part type vanished without a problem. Each read now also compares its keys with
+those of the checksums, which costs a second range scan (not timed).
+
+**Tests.** `test_a_corrupt_record_is_refused`, `test_a_key_that_corruption_moves_out_of_the_read_range_is_refused`,
+`test_a_corrupt_tail_entry_in_sqlite_does_not_replace_its_copy`.

@@ -126,6 +126,17 @@ async def test_a_corrupt_record_is_refused(path, column):
     await store.close()
 
 
+@pytest.mark.parametrize("key", ["catalog/", "catalog/a"])
+async def test_a_key_that_corruption_moves_out_of_the_read_range_is_refused(path, key):
+    store = open_store(path, "node")
+    await store.transact(puts={"catalog/a": b"1", "catalog/b": b"2"})
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute("UPDATE records SET key = ? WHERE key = ?", (b"gatalog/a", b"catalog/a"))
+    with pytest.raises(OutdatedFileError, match="corrupt record"):
+        await store.transact(reads=[key])
+    await store.close()
+
+
 async def test_writes_of_an_earlier_release_keep_the_file_valid(path):
     store = open_store(path, "node")
     await store.transact(puts={"a": b"1", "b": b"1"})

@@ -37,12 +37,13 @@ def read_checked_range(
     database: sqlite3.Connection, key_range: tuple[bytes, bytes]
 ) -> dict[str, Record] | None:
     """Return the records in `key_range`, or None if one is corrupt."""
+    has_checksums = has_table(database, "checksums")
     checksum = """coalesce(
         (SELECT checksum FROM checksums c WHERE c.key = r.key AND c.revision = r.revision),
         (SELECT -1 FROM checksums c WHERE c.revision = r.revision)
     )"""
     query = f"""
-        SELECT key, value, revision, {checksum if has_table(database, "checksums") else "NULL"}
+        SELECT key, value, revision, {checksum if has_checksums else "NULL"}
         FROM records r WHERE key >= ? AND key < ? ORDER BY key
     """
     records = {}
@@ -50,4 +51,7 @@ def read_checked_range(
         if expected is not None and expected != zlib.crc32(value):
             return None
         records[key.decode()] = Record(value, revision)
-    return records
+    # A corrupt key can leave the range, and can end SQLite's scan before the following records.
+    query = "SELECT key FROM checksums WHERE key >= ? AND key < ?"
+    expected_rows = database.execute(query, key_range).fetchall() if has_checksums else []
+    return records if {(key.encode(),) for key in records}.issuperset(expected_rows) else None

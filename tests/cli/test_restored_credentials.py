@@ -8,7 +8,9 @@ import pytest
 
 from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.errors import AuthenticationError, NotFoundError
+from refbank.protocol.heads import read_statement
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 RESTORE = ("restore", "backup", "--keep-credentials", "-c", "new/client.toml")
 
@@ -72,3 +74,26 @@ def test_a_backup_by_release_0_4_keeps_the_end_of_credentials(cli, old_cluster, 
         else:
             with pytest.raises(AuthenticationError, match="issued for the deleted"):
                 cluster.create_client(token).get_part_type("door")
+
+
+def test_a_token_for_a_later_part_type_proves_a_rollback(tmp_path, create_rows):
+    with LocalCluster(tmp_path / "cluster", 1, metadata="etcd") as cluster:
+        admin, data_directory = cluster.create_client(), cluster.get_data_directory(0)
+        admin.create_part_type("door", 16)
+        cluster.stop_node(0)
+        snapshot = shutil.copytree(data_directory, tmp_path / "snapshot")
+        cluster.start_node(0)
+        admin.delete_part_type("door", timeout_seconds=240)
+        admin.create_part_type("door", 16)
+        station = cluster.create_client(token := issue_token(admin))
+        station.wait_until_published(
+            station.submit_contribution("door", create_rows(5, 0), station_id="s1", sequence=1)
+        )
+        wait_until(lambda: read_statement(station.get_signed_head("door")).version == 1)
+        head = station.get_signed_head("door")
+        cluster.stop_node(0)
+        shutil.rmtree(data_directory)
+        shutil.move(snapshot, data_directory)
+        cluster.start_node(0)
+        station = cluster.create_client(token)
+        assert station.check_signed_head("door", head, timeout_seconds=240).outcome == "lost"

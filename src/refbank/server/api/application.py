@@ -121,10 +121,11 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
         request[CREDENTIAL_KEY] = credential
         authorize_call(caller, endpoint, request.match_info.get("part_type"))
         _check_cluster(node, request, credential)
-        if "part_type" in request.match_info:
-            await node.coordinator.confirm_part_type_access(
-                caller.credential, request.match_info["part_type"]
-            )
+        if (name := request.match_info.get("part_type")) is not None and not (
+            endpoint.accepts_lost_part_type
+            and node.catalog.is_for_later_part_type(caller.credential, name)
+        ):
+            await node.coordinator.confirm_part_type_access(caller.credential, name)
         check_audience(caller, node.config.member, endpoint.path)
         if endpoint.roles != NODES:
             check_body_size(request, endpoint.max_body_bytes)

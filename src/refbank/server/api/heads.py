@@ -32,7 +32,13 @@ class HeadApi:
     def list_endpoints(self) -> list[Endpoint]:
         return [
             Endpoint("GET", PART_TYPE + "/signed-head", self.get_signed_head, EVERYONE),
-            Endpoint("POST", PART_TYPE + "/head-checks", self.check_signed_head, CONTRIBUTORS),
+            Endpoint(
+                "POST",
+                PART_TYPE + "/head-checks",
+                self.check_signed_head,
+                CONTRIBUTORS,
+                accepts_lost_part_type=True,
+            ),
             Endpoint("POST", HEAD_CHECKS_PATH, self.check_node_heads, NODES),
         ]
 

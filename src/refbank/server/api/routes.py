@@ -33,3 +33,4 @@ class Endpoint:
     scope: Literal["any", "storage", "group"] = "any"
     max_body_bytes: int = MAX_JSON_BYTES
     is_long_lived: bool = False  # it watches the disk itself, where it needs the disk
+    accepts_lost_part_type: bool = False  # also for a credential that is limited to it

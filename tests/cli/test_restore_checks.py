@@ -61,6 +61,38 @@ def test_a_backup_holds_unpublished_removals(cli, client, create_rows, monkeypat
             np.testing.assert_array_equal(rows, create_rows(200, 1)[2:])
 
 
+@pytest.mark.parametrize("withdrawal_count", [1, 70])
+def test_withdrawals_of_a_lost_contribution_survive_two_restores(
+    cli, client, create_rows, withdrawal_count
+):
+    def publish_rows(target):
+        receipt = target.submit_contribution(
+            "door", rows, station_id="s", sequence=2, skip_review=True
+        )
+        target.wait_until_published(receipt)
+        return receipt.contribution_id
+
+    cli.read_text("backup", "backup")
+    rows = create_rows(200, 2)
+    lost_id = publish_rows(client)
+    Path("no-merge").touch()
+    for index in range(withdrawal_count):
+        selection = RowSelection(contribution_id=lost_id, row_indices=(index,))
+        client.withdraw_rows("door", [selection], reason="a scratch")
+    with LocalCluster("second", 1) as cluster:
+        options = ("-c", cluster.client_config_path)
+        cli.read_text(
+            "restore", "backup", "--old-data-directory", "old/nodes/node-0/data", *options
+        )
+        cli.read_text("backup", "backup", *options)
+    with LocalCluster("third", 1) as cluster:
+        cli.read_text("restore", "backup", "-c", cluster.client_config_path)
+        publish_rows(restored := cluster.create_client())
+        np.testing.assert_array_equal(
+            restored.export_vectors("door")[400:], rows[withdrawal_count:]
+        )
+
+
 def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
     cli.read_text("backup", directory := Path("backup"))
     index, blobs = read_backup_index(directory), open_backup_blobs(directory, "door")

@@ -32,6 +32,7 @@ from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head, decode_part_type
+from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -82,6 +83,30 @@ def _list_review_keys(upload: Upload) -> list[str]:
         keys.format_deferred_withdrawals_key(upload.part_type, upload.contribution_id),
         keys.format_quota_key(upload.part_type, upload.station_id),  # written by each hold
     ]
+
+
+async def record_unmatched(
+    coordinator: Coordinator, name: str, snapshot: TransactionResult, retraction: Retraction
+) -> UnmatchedRetraction | None:
+    """Return None if `snapshot` is outdated, since the contribution may have arrived."""
+    contribution_id = retraction.contribution_id
+    refuse_after_rollback(snapshot.records, name)
+    if (recorded := find_unmatched_retraction(snapshot.records, name, contribution_id)) is None:
+        key = keys.format_unmatched_key(name, contribution_id)
+        checked_keys = [
+            key,
+            keys.HEADS + name,
+            keys.format_contribution_key(name, contribution_id),
+            *held_uploads.list_review_keys(name, contribution_id),
+        ]
+        result = await coordinator.write_catalog(
+            {k: snapshot.get_revision(k) for k in checked_keys},
+            {key: msgspec.json.encode(retraction)},
+        )
+        if not result.succeeded:
+            return None
+        logger.warning("recorded an unmatched retraction", extra={"fields": retraction})
+    return UnmatchedRetraction(part_type=name, retraction=recorded or retraction, state="unmatched")
 
 
 class Ingest:
@@ -412,31 +437,6 @@ class Ingest:
     async def read_contribution(self, contribution_id: str) -> ContributionRecord:
         return (await self._read_record(contribution_id))[0]
 
-    async def record_unmatched(
-        self, snapshot: TransactionResult, retraction: Retraction
-    ) -> UnmatchedRetraction | None:
-        """Return None if `snapshot` is outdated, since the contribution may have arrived."""
-        name, contribution_id = self._name, retraction.contribution_id
-        refuse_after_rollback(snapshot.records, name)
-        if (recorded := find_unmatched_retraction(snapshot.records, name, contribution_id)) is None:
-            key = keys.format_unmatched_key(name, contribution_id)
-            checked_keys = [
-                key,
-                self._head_key,
-                keys.format_contribution_key(name, contribution_id),
-                *held_uploads.list_review_keys(name, contribution_id),
-            ]
-            result = await self._coordinator.write_catalog(
-                {k: snapshot.get_revision(k) for k in checked_keys},
-                {key: msgspec.json.encode(retraction)},
-            )
-            if not result.succeeded:
-                return None
-            logger.warning("recorded an unmatched retraction", extra={"fields": retraction})
-        return UnmatchedRetraction(
-            part_type=name, retraction=recorded or retraction, state="unmatched"
-        )
-
     async def list_unmatched_retractions(self) -> list[UnmatchedRetraction]:
         prefixes = [keys.format_unmatched_key(self._name, ""), keys.format_entry_prefix(self._name)]
         snapshot = await self.read_ledger(prefixes)
@@ -467,7 +467,9 @@ class Ingest:
             except _UnknownContributionError as error:
                 if not may_be_resent(error.snapshot.records, retraction.contribution_id):
                     raise
-                if unmatched := await self.record_unmatched(error.snapshot, retraction):
+                if unmatched := await record_unmatched(
+                    self._coordinator, self._name, error.snapshot, retraction
+                ):
                     return unmatched
                 continue
             if record.retraction is not None:

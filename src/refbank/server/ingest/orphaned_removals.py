@@ -19,10 +19,10 @@ from refbank.server.archive.entry_copies import exclude_pending, exclude_publish
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.bulk_retractions import TRANSACTION_RETRACTION_COUNT
-from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest, record_unmatched
 from refbank.server.ingest.orphans import select_withdrawals
-from refbank.server.ingest.withdrawals import MAX_PENDING_BYTES
-from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
+from refbank.server.ingest.withdrawals import MAX_PENDING_BYTES, create_deferral_error
+from refbank.server.ledger.held_uploads import decode_deferred_withdrawals, list_review_keys
 from refbank.server.ledger.tail import Entry, Tail, format_entry_keys, get_contribution_id
 from refbank.storage.metadata import TransactionResult
 
@@ -66,14 +66,26 @@ async def _append_removals(
 
 
 async def _defer_removals(
-    archive: Archive, ingest: Ingest, snapshot: TransactionResult, removals: Sequence[Entry]
+    coordinator: Coordinator,
+    name: str,
+    snapshot: TransactionResult,
+    removals: Sequence[Entry],
+    *,
+    requires_all: bool,
 ) -> bool:
-    """Make `removals` join the tail with their contributions. False if `snapshot` is outdated."""
-    name, by_contribution = archive.name, defaultdict(list)
+    """Make `removals` join the tail with their contributions. False if `snapshot` is outdated.
+
+    Rows beyond the size limits are skipped, or raise InvalidInputError with `requires_all`.
+    """
+    by_contribution = defaultdict(list)
     for item in removals:
+        if keys.format_unmatched_key(name, get_contribution_id(item)) in snapshot.records:
+            continue
         if isinstance(item, Withdrawal):
             by_contribution[item.contribution_id].append(item)
-        elif isinstance(item, Retraction) and not await ingest.record_unmatched(snapshot, item):
+        elif isinstance(item, Retraction) and not await record_unmatched(
+            coordinator, name, snapshot, item
+        ):
             return False
     for item in removals:
         if isinstance(item, Retraction):
@@ -85,30 +97,38 @@ async def _defer_removals(
         deferred_rows = {index for item in deferred for index in item.row_indices}
         if new := [item for item in withdrawals if not deferred_rows.issuperset(item.row_indices)]:
             merged = select_withdrawals(deferred + new, is_with_contribution=True)
-            value = msgspec.json.encode(select_withdrawals(merged, is_with_contribution=False))
-            if (size := size + len(value)) > _MAX_DEFERRED_BYTES:
-                break  # The others are appended once their contributions are in the ledger.
+            batch = select_withdrawals(merged, is_with_contribution=False)
+            size += len(value := msgspec.json.encode(batch))
+            if requires_all and (batch != merged or size > _MAX_DEFERRED_BYTES):
+                raise create_deferral_error(contribution_id)
+            if size > _MAX_DEFERRED_BYTES or (deferred and batch != merged):
+                continue  # They are appended once their contribution is in the ledger.
             key = prefix + contribution_id
             entry_key = keys.format_contribution_key(name, contribution_id)
             conditions = {k: snapshot.get_revision(k) for k in (key, entry_key, keys.HEADS + name)}
-            result = await archive.coordinator.transact(conditions=conditions, puts={key: value})
+            result = await coordinator.transact(conditions=conditions, puts={key: value})
             if not result.succeeded:
                 return False
             logger.warning("deferred lost withdrawals of contribution_id=%s", contribution_id)
     return True
 
 
-async def repeat_removals(archive: Archive, ingest: Ingest) -> None:
-    """Record each removal among `archive.orphans` that the ledger still lacks."""
-    name, history = archive.name, archive.store.history
-    removals = [entry for entry in archive.orphans if not isinstance(entry, Contribution)]
-    prefixes = [
+def _list_prefixes(name: str) -> list[str]:
+    """Return the keys that a snapshot needs, besides those of `Ingest.read_ledger`."""
+    return [
         keys.format_entry_prefix(name),
         keys.format_unmatched_key(name, ""),
         keys.format_deferred_withdrawals_key(name, ""),
+        *list_review_keys(name, ""),
     ]
+
+
+async def _record_removals(
+    archive: Archive, ingest: Ingest, removals: Sequence[Entry], *, requires_all: bool
+) -> None:
+    name, history = archive.name, archive.store.history
     while True:
-        snapshot = await ingest.read_ledger(prefixes)
+        snapshot = await ingest.read_ledger(_list_prefixes(name))
         tail = Tail.decode(snapshot.records, name)
         due = await asyncio.to_thread(
             exclude_published, exclude_pending(removals, tail), history, archive.version
@@ -117,8 +137,16 @@ async def repeat_removals(archive: Archive, ingest: Ingest) -> None:
         matched = [item for item in due if get_contribution_id(item) not in absent_ids]
         unmatched = [item for item in due if get_contribution_id(item) in absent_ids]
         is_current = await _append_removals(archive, ingest, snapshot, matched)
-        if is_current and await _defer_removals(archive, ingest, snapshot, unmatched):
-            break
+        if is_current and await _defer_removals(
+            archive.coordinator, name, snapshot, unmatched, requires_all=requires_all
+        ):
+            return
+
+
+async def repeat_removals(archive: Archive, ingest: Ingest) -> None:
+    """Record each removal among `archive.orphans` that the ledger still lacks."""
+    removals = [entry for entry in archive.orphans if not isinstance(entry, Contribution)]
+    await _record_removals(archive, ingest, removals, requires_all=False)
     await archive.reconcile_copies()
 
 
@@ -129,10 +157,28 @@ class OrphanedRemovals:
         archives: Archives,
         create_ingest: Callable[[Archive], Ingest],
     ) -> None:
+        self._coordinator = coordinator
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._archives, self._create_ingest = archives, create_ingest
         # By part type ID: the epoch, the version and the removals of the last complete pass.
         self._completed: dict[str, tuple[int, int, Sequence[Entry]]] = {}
+
+    async def record_removals(self, name: str, removals: Sequence[Entry]) -> None:
+        """Return once `removals` no longer need this node's copies.
+
+        If no part type has `name`, they apply to the next one that does.
+        """
+        named_keys = [prefix + name for prefix in (keys.PART_TYPES, keys.HEADS, keys.ROLLBACKS)]
+        while True:
+            snapshot = await self._coordinator.transact(reads=[*named_keys, *_list_prefixes(name)])
+            if keys.PART_TYPES + name in snapshot.records:
+                break
+            if await _defer_removals(
+                self._coordinator, name, snapshot, removals, requires_all=True
+            ):
+                return
+        archive = await self._archives.open_archive(name)
+        await _record_removals(archive, self._create_ingest(archive), removals, requires_all=True)
 
     async def _repeat_if_changed(self, archive: Archive) -> None:
         removals = [entry for entry in archive.orphans if not isinstance(entry, Contribution)]

@@ -27,6 +27,7 @@ from refbank.protocol.withdrawals import (
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.orphans import select_withdrawals
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.tail import Tail, format_entry_keys
@@ -40,6 +41,13 @@ _CLOCK_MARGIN_SECONDS = 7 * 86_400.0
 MAX_PENDING_BYTES = 8 * 2**20
 
 logger = logging.getLogger(__name__)
+
+
+def create_deferral_error(contribution_id: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"the lost contribution_id={contribution_id!r} has more withdrawn rows than the cluster "
+        "can record without it; retract it, and repeat the command"
+    )
 
 
 class _Plan:
@@ -66,9 +74,15 @@ class Withdrawals:
         )
 
     async def read_pending_removals(self) -> PendingRemovals:
-        result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
-        tail = Tail.decode(result.records, self._name)
-        return PendingRemovals(retractions=tail.retractions, withdrawals=tail.withdrawals)
+        """Include the withdrawals that await the approval or the resend of their contribution."""
+        name, prefix = self._name, keys.format_deferred_withdrawals_key(self._name, "")
+        reads = [keys.format_entry_prefix(name), keys.format_staged_prefix(name), prefix]
+        records = (await self._coordinator.transact(reads=reads)).records
+        tail = Tail.decode(records, name)
+        withdrawals = list(tail.withdrawals)
+        for contribution_id in (k.removeprefix(prefix) for k in records if k.startswith(prefix)):
+            withdrawals += held_uploads.decode_deferred_withdrawals(records, name, contribution_id)
+        return PendingRemovals(retractions=tail.retractions, withdrawals=tuple(withdrawals))
 
     async def trace_row(self, record: ContributionRecord, vector_id: int) -> ContributionRecord:
         """Return the published `record` with the origin of its row `vector_id`."""
@@ -252,14 +266,24 @@ class Withdrawals:
         name, contribution_id = self._name, item.contribution_id
         key = keys.format_deferred_withdrawals_key(name, contribution_id)
         checked_keys = [key, keys.HEADS + name, keys.format_contribution_key(name, contribution_id)]
+        unmatched_key = keys.format_unmatched_key(name, contribution_id)
         while True:
-            snapshot, plan = await self._ingest.read_ledger(checked_keys), _Plan()
+            snapshot = await self._ingest.read_ledger([*checked_keys, unmatched_key])
             if await self._ingest.find_record(snapshot, contribution_id) is not None:
                 break
+            earlier = held_uploads.decode_deferred_withdrawals(
+                snapshot.records, name, contribution_id
+            )
+            is_recorded = any(other.withdrawal_id == item.withdrawal_id for other in earlier)
+            if is_recorded or unmatched_key in snapshot.records:
+                return
             repeated = msgspec.structs.replace(item, withdrawn_at=time.time())
-            self._defer_withdrawal(plan, snapshot, repeated)
+            merged = select_withdrawals([*earlier, repeated], is_with_contribution=True)
+            if _is_too_large(merged):
+                raise create_deferral_error(contribution_id)
             conditions = {k: snapshot.get_revision(k) for k in checked_keys}
-            result = await self._coordinator.transact(conditions=conditions, puts=plan.deferred)
+            puts = {key: msgspec.json.encode(merged)}
+            result = await self._coordinator.transact(conditions=conditions, puts=puts)
             if result.succeeded:
                 return
         rows = RowSelection(contribution_id=contribution_id, row_indices=item.row_indices)

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from refbank.protocol.withdrawals import RowSelection
+from refbank.server.archive.entry_copies import read_all_copies
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
 
@@ -282,3 +283,32 @@ def test_orphans_of_a_node_that_was_removed_while_down_can_be_restored(cli, clus
         assert len(client.export_vector_ids("door", version, **LIMIT)) == 30
     finally:
         cli.read_text("cluster", "down")
+
+
+def test_discarding_the_orphans_of_a_lost_part_type_keeps_its_removals(cli, cluster, create_rows):
+    def publish_rows(seed):
+        rows = create_rows(10, seed)
+        receipt = client.submit_contribution("hood", rows, station_id="s", sequence=seed, **UPLOAD)
+        return receipt.contribution_id, client.wait_until_published(receipt, **LIMIT)
+
+    client = cluster.create_client()
+    wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:3]), **LIMIT)
+    cluster.stop_node(0)
+    client.create_part_type("hood", 16, 1000, **LIMIT)
+    ids = [publish_rows(seed)[0] for seed in (0, 1)]
+    selection = RowSelection(contribution_id=ids[0], row_indices=(0, 1, 2))
+    client.withdraw_rows("hood", [selection], reason="defect", **LIMIT)
+    client.retract_contribution("hood", ids[1], reason="defect", **LIMIT)
+    recover_from_first_node(cli, cluster)
+    cluster.start_node(2)
+    wait_until_listed(client := cluster.create_client(), ids)
+
+    def discard_orphans():  # The answering node may not see node-2 as live yet.
+        client.discard_orphans("hood", ids, **LIMIT)
+        return not read_all_copies(cluster.get_data_directory(2)).entries["hood"]
+
+    wait_until(discard_orphans, **LIMIT)
+    client.create_part_type("hood", 16, 1000, **LIMIT)
+    versions = [publish_rows(seed)[1] for seed in (0, 1)]
+    rows = client.export_vectors("hood", versions[-1], **LIMIT)
+    assert sorted(map(bytes, rows)) == sorted(map(bytes, create_rows(10, 0)[3:]))

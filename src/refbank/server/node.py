@@ -183,7 +183,7 @@ class Node:
         self._orphan_marker = OrphanMarker(
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
-        self._removals = OrphanedRemovals(self.coordinator, self.archives, self.create_ingest)
+        self.removals = OrphanedRemovals(self.coordinator, self.archives, self.create_ingest)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.catalog, self.archives, config.node_id)
@@ -305,7 +305,7 @@ class Node:
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self._orphan_marker.update_marker, 1.0),
-                run_periodically(self._removals.repeat_all_removals, 0.5),
+                run_periodically(self.removals.repeat_all_removals, 0.5),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self._compactor.compact_banks, 2.0),

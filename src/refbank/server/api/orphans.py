@@ -75,7 +75,9 @@ class OrphanApi:
     async def discard_own_orphans(self, request: web.Request) -> web.Response:
         name, message = _get_part_type(request), await _read_request(request)
         await self._orphans.discard_own_orphans(
-            message.part_type_id or name, set(message.contribution_ids)
+            message.part_type_id or name,
+            set(message.contribution_ids),
+            self._node.removals.record_removals,
         )
         return web.Response()
 

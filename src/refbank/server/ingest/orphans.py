@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -17,6 +17,7 @@ from refbank.errors import ConflictError, InvalidInputError, NotFoundError, Refb
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.part_type_ids import get_part_type_name
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, MAX_WITHDRAWN_ROW_COUNT
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
@@ -177,10 +178,17 @@ class Orphans:
         await self._archives.delete_directories()
         return self._get_known_orphans()
 
-    async def discard_own_orphans(self, name: str, contribution_ids: Collection[str]) -> None:
+    async def discard_own_orphans(
+        self,
+        name: str,
+        contribution_ids: Collection[str],
+        record_removals: Callable[[str, Sequence[Entry]], Awaitable[None]],
+    ) -> None:
         """Delete the copies. Garbage collection deletes their blobs after the next version."""
         orphans = (await self.find_own_orphans()).get(name, [])
         if entries := [e for e in orphans if get_contribution_id(e) in contribution_ids]:
+            if removals := [e for e in entries if not isinstance(e, Contribution)]:
+                await record_removals(get_part_type_name(name), removals)
             for archive in self._archives.list_opened():
                 if archive.name == name and (own := set(archive.orphans).intersection(entries)):
                     await asyncio.to_thread(archive.copies.delete_entries, list(own))

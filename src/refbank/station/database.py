@@ -18,6 +18,7 @@ from blake3 import blake3
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
+from refbank.station.running_calls import check_not_reentrant
 from refbank.station.sqlite_reads import confirm_corruption, read_database
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -236,6 +237,10 @@ class Database:
     def open_transaction(self) -> AbstractContextManager[None]:
         self._transactions.generators.add(generator := self._run_transaction())
         return contextmanager(lambda: generator)()
+
+    def check_not_reentrant(self) -> None:
+        """A write within an interrupted transaction would return, and could still roll back."""
+        check_not_reentrant(self._lock)
 
     def run_interruptible(self, function: Callable[..., T], *arguments: object) -> T:
         """Call `function`, then roll back and unlock any transaction that it has left open.

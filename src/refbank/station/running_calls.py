@@ -1,4 +1,4 @@
-"""Lets `Station.close` wait for the calls that began before it."""
+"""Orders `Station.close`, and the calls of signal handlers, after the calls that began before."""
 
 from __future__ import annotations
 
@@ -7,7 +7,18 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+from refbank.errors import InvalidInputError
+
 T = TypeVar("T")
+
+
+def check_not_reentrant(lock: threading.RLock) -> None:
+    """Refuse a call that has interrupted one which holds `lock`."""
+    if lock._is_owned():  # type: ignore[attr-defined]
+        raise InvalidInputError(
+            "this call has interrupted another call of the Station, as in a signal handler, and "
+            "has stored nothing; repeat it after the handler has returned"
+        )
 
 
 class _ThreadState(threading.local):

@@ -42,7 +42,7 @@ from refbank.station.options import (
 )
 from refbank.station.replica.status import ScoringMode
 from refbank.station.results import StationState, Verdict
-from refbank.station.running_calls import RunningCalls
+from refbank.station.running_calls import RunningCalls, check_not_reentrant
 from refbank.vectors import convert_to_rows, quote_shape
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -142,7 +142,7 @@ class Station:
             adopt_cluster_id=adopt_cluster_id,
         )
         client.check_station_right(station_id)  # Otherwise the status could never show it.
-        self._clock, self._sync_lock = clock, threading.Lock()
+        self._clock, self._sync_lock = clock, threading.RLock()
         self._process_id, self._calls = os.getpid(), RunningCalls()
         self._components = Components(client, Path(state_directory).absolute(), options, clock)
 
@@ -171,6 +171,10 @@ class Station:
             raise InvalidInputError("this Station belongs to a parent process; create a new one")
         if self._components.is_closed:
             raise InvalidInputError("this Station is closed")
+
+    def _check_writable(self) -> None:
+        self._check_open()
+        self._components.database.check_not_reentrant()
 
     @contextlib.contextmanager
     def _keep_open(self) -> Iterator[None]:
@@ -209,7 +213,7 @@ class Station:
         ID, unless that batch has been evicted, withdrawn or quarantined.
         """
         components = self._components
-        self._check_open()
+        self._check_writable()
         model = parts.model if (parts := components.calibrator.parts) else None
         return components.database.run_interruptible(
             components.approvals.add_batch,
@@ -223,7 +227,7 @@ class Station:
     @_defer_close
     def confirm_batch(self, batch_id: int) -> None:
         """Let the next sync share an unconfirmed batch, once a person has seen its images."""
-        self._check_open()
+        self._check_writable()
         components = self._components
         components.database.run_interruptible(components.approvals.confirm_batch, batch_id)
 
@@ -243,7 +247,8 @@ class Station:
         After NotRecordedError, repeat it.
         """
         components = self._components
-        self._check_open()
+        self._check_writable()
+        check_not_reentrant(self._sync_lock)
         reason = create_message(RetractionRequest, reason=reason).reason
         with self._sync_lock:
             self._check_open()
@@ -266,7 +271,8 @@ class Station:
         for review is listed in `get_state().held_uploads`. Other errors are raised.
         """
         components = self._components
-        self._check_open()  # A forked child may have inherited the lock while it was held.
+        self._check_writable()  # A forked child may have inherited the lock while it was held.
+        check_not_reentrant(self._sync_lock)
         with self._sync_lock:
             self._check_open()
             bank = components.get_sync_bank(validate_timeout(timeout_seconds))

@@ -1,0 +1,67 @@
+"""A signal handler runs on the thread of the call that it interrupts."""
+
+import pytest
+
+from refbank import errors
+from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.synchronizer import Synchronizer
+
+WRITES = {
+    "approve": lambda station, _, patches: station.add_approved_patches(patches),
+    "confirm": lambda station, batch_id, _: station.confirm_batch(batch_id),
+    "withdraw": lambda station, batch_id, _: station.withdraw_batch(batch_id),
+    "sync": lambda station, *_: station.sync_contributions(),
+}
+
+
+@pytest.fixture
+def station(line):
+    line.create_part_type(capacity=1000)
+    with line.open_station() as station:
+        yield station
+
+
+def interrupt_call(run_call, owner, method_name, handle_signal):
+    """Run `handle_signal` once `run_call` reaches the method, and then exit like a handler."""
+
+    def run_handler(*_):
+        patch.undo()
+        handle_signal()
+        raise SystemExit
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(owner, method_name, run_handler)
+        run_call()
+
+
+@pytest.mark.parametrize(
+    ("interrupted", "write"),
+    [*(("approve", write) for write in WRITES), ("sync", "withdraw"), ("sync", "sync")],
+)
+def test_a_write_that_would_be_rolled_back_or_deadlock_is_refused(
+    line, station, interrupted, write
+):
+    patches = line.sample_patches(20)
+    arguments = station, station.add_approved_patches(patches), patches
+
+    def handle_signal():
+        with pytest.raises(errors.InvalidInputError, match="signal handler"):
+            WRITES[write](*arguments)
+        assert station.get_state().withdrawn_batch_ids == []
+
+    methods = {"approve": (ReferenceSet, "add_batch"), "sync": (Synchronizer, "sync_contributions")}
+    interrupt_call(lambda: WRITES[interrupted](*arguments), *methods[interrupted], handle_signal)
+    assert station.get_state().patch_count == 20
+    WRITES[write](*arguments)
+
+
+def test_an_approval_between_the_transactions_of_a_sync_is_stored(line, station):
+    interrupt_call(
+        station.sync_contributions,
+        Synchronizer,
+        "sync_contributions",
+        lambda: station.add_approved_patches(line.sample_patches(20)),
+    )
+    station.close()
+    with line.open_station() as reopened:
+        assert reopened.get_state().patch_count == 20

@@ -111,6 +111,19 @@ async def test_a_slow_withdrawal_is_split_and_delays_no_other_entry(nodes, monke
     assert version_count > 1 and record.withdrawn_version == head.version
 
 
+async def test_a_part_of_a_withdrawal_is_signed_as_a_withdrawal_of_its_rows(nodes, monkeypatch):
+    """After a restore, the cluster repeats the signed removals that stations present."""
+    await start_large_withdrawal(node := nodes[0], monkeypatch)
+    await node.submit_rows(1)
+    await publish_interrupted_version(node)
+    head = await publish_version(node)
+    removals = node.archive.store.history.read_removals(head.version)
+    assert {type(item) for item in removals} == {Withdrawal}
+    assert {item.withdrawn_by for item in removals} == {"a"}
+    row_count = sum(len(item.row_indices) for item in removals)
+    assert row_count == len(list_withdrawn_ids(node, head)) < 2 * len(LARGE_ROWS)
+
+
 async def test_no_withdrawal_is_split_while_a_node_may_run_release_0_4(nodes, monkeypatch):
     await start_large_withdrawal(node := nodes[0], monkeypatch, feature_level=b"1")
     await node.submit_rows(1)

@@ -28,7 +28,6 @@ from refbank.banks.station_totals import StationTotals
 from refbank.banks.tables import GrowingTable, RowIndex, RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
-    PARTIAL_RETRACTION_AUTHOR,
     ContributionRecord,
     LedgerChunk,
     LedgerEntry,
@@ -248,20 +247,7 @@ class History:
     def read_removals(self, version: int) -> list[Retraction | Withdrawal]:
         """Return what `version` applies. A part of a split retraction counts as all of it."""
         chunk = self._read_version_chunk(version)
-        return [
-            *chunk.retractions,
-            *(
-                Retraction(
-                    contribution_id=item.contribution_id,
-                    retracted_by=item.withdrawn_by,
-                    reason=item.reason,
-                    retracted_at=item.withdrawn_at,
-                )
-                if item.withdrawn_by == PARTIAL_RETRACTION_AUTHOR
-                else item
-                for item in chunk.withdrawals
-            ),
-        ]
+        return [*chunk.retractions, *(item.get_requested_removal() for item in chunk.withdrawals)]
 
     def get_head(self) -> tuple[int, str] | None:
         return self._head
@@ -375,7 +361,7 @@ class History:
             for item in self._read_version_chunk(version).withdrawals
             if item.contribution_id == record.receipt.contribution_id
         ]
-        requested = [pair for pair in applied if pair[1].withdrawn_by != PARTIAL_RETRACTION_AUTHOR]
+        requested = [pair for pair in applied if not pair[1].is_partial]
         listed = requested if record.retracted_version else applied
         row_indices = sorted({index for _, item in listed for index in item.row_indices})
         return msgspec.structs.replace(

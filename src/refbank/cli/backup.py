@@ -50,7 +50,7 @@ from refbank.protocol.identity import (
     describe_foreign_cluster,
     get_cluster_id,
 )
-from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, PendingRemovals, Retraction
+from refbank.protocol.ledger import PendingRemovals, Retraction
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Tombstone
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -135,7 +135,7 @@ def _get_pending_removals(client: Client, part_type: str) -> PendingRemovals:
     withdrawals = (item for record in records for item in record.withdrawals)
     return PendingRemovals(
         retractions=tuple(record.retraction for record in records if record.retraction),
-        withdrawals=tuple(w for w in withdrawals if w.withdrawn_by != PARTIAL_RETRACTION_AUTHOR),
+        withdrawals=tuple(w for w in withdrawals if not w.is_partial),
     )
 
 

@@ -17,8 +17,9 @@ from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
-# The `withdrawn_by` of the rows that one version removes for a split removal. No name equals it.
+# The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
+PARTIAL_WITHDRAWAL_PREFIX = "(withdrawal) "  # precedes the author in a split withdrawal's parts
 
 
 def compute_contribution_id(part_type: str, station_id: str, digest: str) -> str:
@@ -119,7 +120,19 @@ class Withdrawal(msgspec.Struct, frozen=True, kw_only=True, tag="withdrawal"):
     @property
     def is_partial(self) -> bool:
         """Whether a merger created it, as one version's part of a split removal."""
-        return self.withdrawn_by == PARTIAL_RETRACTION_AUTHOR
+        return self.withdrawn_by.startswith((PARTIAL_RETRACTION_AUTHOR, PARTIAL_WITHDRAWAL_PREFIX))
+
+    def get_requested_removal(self) -> Retraction | Withdrawal:
+        """Return the largest removal that this entry proves to have been requested."""
+        if self.withdrawn_by == PARTIAL_RETRACTION_AUTHOR:
+            return Retraction(
+                contribution_id=self.contribution_id,
+                retracted_by=self.withdrawn_by,
+                reason=self.reason,
+                retracted_at=self.withdrawn_at,
+            )
+        author = self.withdrawn_by.removeprefix(PARTIAL_WITHDRAWAL_PREFIX)
+        return msgspec.structs.replace(self, withdrawn_by=author)
 
 
 class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):

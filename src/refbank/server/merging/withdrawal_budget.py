@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Withdrawal
+from refbank.protocol.ledger import PARTIAL_WITHDRAWAL_PREFIX, Withdrawal
 from refbank.protocol.withdrawals import MAX_SMALL_WITHDRAWAL_ROW_COUNT
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 
@@ -68,9 +68,9 @@ def _split_request(
         is_selected = (costs > 0) & (costs.cumsum() - costs < max_cost)
         max_cost -= int(costs.sum())
         if rows := tuple(itertools.compress(item.row_indices, is_selected)):
+            # A recovery returns parts to the tail, which can be split again.
+            author = ("" if item.is_partial else PARTIAL_WITHDRAWAL_PREFIX) + item.withdrawn_by
             parts.append(
-                msgspec.structs.replace(
-                    item, row_indices=rows, approval=None, withdrawn_by=PARTIAL_RETRACTION_AUTHOR
-                )
+                msgspec.structs.replace(item, row_indices=rows, approval=None, withdrawn_by=author)
             )
     return parts

@@ -297,6 +297,25 @@ def test_a_forwarded_upload_whose_review_was_lost_is_held_again(bank):
         bank.send_rows(create_healthy_rows(), client=client, was_held=True)
 
 
+def test_a_failed_transfer_keeps_the_upload_held(bank, tmp_path):
+    cluster, (rows, contribution_id) = bank.cluster, bank.hold_upload()
+    wait_until(lambda: len(bank.list_held_blobs()) == 3)
+    own_path, *peer_paths = bank.list_held_blobs()
+    for index, path in enumerate(peer_paths):  # Reads fail with EISDIR, which is no corruption.
+        path.rename(tmp_path / str(index))
+        path.symlink_to(tmp_path)
+    own_path.unlink()
+    with (
+        Client(cluster.endpoints[:1], cluster.admin_token) as client,
+        pytest.raises(errors.UnavailableError),
+    ):
+        client.approve_contribution(bank.name, contribution_id, timeout_seconds=3)
+    assert bank.list_held_ids() == [contribution_id]
+    for index, path in enumerate(peer_paths):
+        (tmp_path / str(index)).replace(path)
+    assert bank.client.approve_contribution(bank.name, contribution_id).row_count == len(rows)
+
+
 def test_lost_vectors_make_the_upload_unknown_again(bank):
     rows, contribution_id = bank.hold_upload()
     wait_until(lambda: len(bank.list_held_blobs()) == 3)

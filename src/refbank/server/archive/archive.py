@@ -414,19 +414,25 @@ class Archive:
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
 
+    async def confirm_missing_blobs(self, members: list[Member], digests: list[str]) -> list[str]:
+        """Return the `digests` that all `members` report absent. A failed transfer is no proof."""
+        path = MISSING_BLOBS_PATH.format(part_type=self.name)
+        for member in members:
+            try:
+                body = await self._peers.call_peer(member, "POST", path, message=digests)
+            except RefbankError:
+                return []
+            digests = msgspec.json.decode(body, type=list[str])
+        return digests
+
     async def _republish_lost_bank(self, head: Head) -> None:
         """Start a merge, which recomputes the bank, if no live node has a blob of `head`."""
         digests = (await self.read_manifest(head.digest)).list_recomputable_blobs()
         if not (missing := await asyncio.to_thread(self.store.blobs.find_missing, digests)):
             return
-        group, path = self.list_group(), MISSING_BLOBS_PATH.format(part_type=self.name)
+        group = self.list_group()
         admitted = self._peers.list_admitted(group)
-        for member in admitted:  # A failed transfer does not show that a node lacks the blob.
-            try:
-                body = await self._peers.call_peer(member, "POST", path, message=missing)
-            except RefbankError:
-                return
-            missing = msgspec.json.decode(body, type=list[str])
+        missing = await self.confirm_missing_blobs(admitted, missing)
         if missing and is_majority(len(admitted), len(group)):
             head_key, pending_key = keys.HEADS + self.name, keys.PENDING + self.name
             snapshot = await self.coordinator.transact(reads=[head_key])

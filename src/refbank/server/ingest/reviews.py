@@ -159,6 +159,8 @@ class Reviews:
                     raise
                 if self._coordinator.peers.list_admitted(group) != group:
                     raise
+                if not await archive.confirm_missing_blobs(group, [state.blob]):
+                    raise
                 if await self._forget_upload(snapshot, state):
                     raise NotFoundError(
                         f"no node has the vectors of contribution_id={contribution_id} any more; "

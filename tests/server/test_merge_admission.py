@@ -113,10 +113,10 @@ def admit_upload():
     archive = AsyncMock(part_type=PART_TYPE)
     archive.name = "p"
 
-    def run_admission(station_id, contribution_id, row_count, pair_seconds):
+    def run_admission(station_id, contribution_id, row_count, pair_seconds, **options):
         archive.fetcher.run_with_blobs.return_value = [pair_seconds]
         vectors = np.broadcast_to(np.float32(0), (row_count, 256))
-        asyncio.run(backlog.admit_upload(archive, station_id, contribution_id, vectors))
+        asyncio.run(backlog.admit_upload(archive, station_id, contribution_id, vectors, **options))
 
     return run_admission
 
@@ -272,6 +272,13 @@ def test_the_largest_upload_is_admitted_or_refused_by_its_sampled_cost(admit_upl
     with pytest.raises(InvalidInputError, match=r"262144 rows .* about 8\d\d s.*split it"):
         admit_upload("s1", "c1", MAX_ROW_COUNT, UNPRUNABLE)
     admit_upload("s1", "c2", MAX_ROW_COUNT, CLUSTERED)
+
+
+@pytest.mark.parametrize(("row_count", "is_screened"), [(16_384, False), (40_000, True)])
+def test_near_ties_with_the_bank_are_sampled_and_refused(admit_upload, row_count, is_screened):
+    with pytest.raises(InvalidInputError, match="check the features"):
+        admit_upload("s1", "c1", row_count, 15 * UNPRUNABLE, is_screened=is_screened)
+    admit_upload("s1", "c2", row_count, CLUSTERED, is_screened=is_screened)
 
 
 def test_an_admitted_upload_counts_once_before_the_tail_lists_it(admit_upload):

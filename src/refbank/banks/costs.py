@@ -51,7 +51,7 @@ def estimate_merge_seconds(
     return seconds
 
 
-def estimate_refinement_seconds(dimension: int, row_count: int, thread_count: int) -> float:
-    """Return the duration of comparing `row_count` rows with each other, all in float64."""
+def estimate_refinement_seconds(dimension: int, pair_count: int, thread_count: int) -> float:
+    """Return the duration of comparing `pair_count` pairs of rows, all in float64."""
     pair_seconds = _REFINED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
-    return row_count**2 * pair_seconds / (_THREAD_EFFICIENCY * thread_count)
+    return pair_count * pair_seconds / (_THREAD_EFFICIENCY * thread_count)

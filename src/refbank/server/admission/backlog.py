@@ -243,10 +243,16 @@ class Backlog:
             raise _create_refusal(archive.name, verdict)
 
     async def admit_upload(
-        self, archive: Archive, station_id: str, contribution_id: str, vectors: Vectors
+        self,
+        archive: Archive,
+        station_id: str,
+        contribution_id: str,
+        vectors: Vectors,
+        *,
+        is_screened: bool = True,
     ) -> None:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
-        name, upload = archive.name, PendingUpload(station_id, len(vectors))
+        name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
         self._get_costs(archive.part_type).release_upload(contribution_id)  # of a failed attempt
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
             self._waiting_counts[name] += 1

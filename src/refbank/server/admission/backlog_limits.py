@@ -30,6 +30,7 @@ REMOVAL_SECONDS = 90.0  # of each version that applies removals, which their bud
 _BACKGROUND_SAMPLING_SECONDS, _MAX_UNSAMPLED_SECONDS = 100.0, 160.0
 _MIN_SAMPLING_GAIN_SECONDS = 20.0
 _BACKGROUND_REFINEMENT_SECONDS, _MAX_REFINEMENT_SECONDS = 100.0, 400.0  # likewise, among themselves
+_MAX_UNSCREENED_REFINEMENT_SECONDS = 100.0  # against the bank
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class PendingUpload:
     station_id: str
     row_count: int
     pair_seconds: float = np.nan  # see `estimate_merge_seconds`
+    is_screened: bool = True  # False is known only to the node that admits the upload
 
 
 @dataclass(frozen=True)
@@ -146,10 +148,22 @@ class PendingUploads:
         is_final = find_refusal(least_seconds, context.least_other_seconds) is not None
         gain_seconds = context.slowdown * (seconds - least_seconds)[is_unsampled].sum()
         threshold = _MIN_SAMPLING_GAIN_SECONDS if refusal else _MAX_UNSAMPLED_SECONDS
+        unsampled_count = int(row_counts[is_unsampled].sum())
         refinement_seconds = estimate_refinement_seconds(
-            context.part_type.dimension, int(row_counts[is_unsampled].sum()), context.thread_count
+            context.part_type.dimension, unsampled_count**2, context.thread_count
         )
         is_uncertain = gain_seconds > threshold or refinement_seconds > _MAX_REFINEMENT_SECONDS
+        # All rows of a normalized bank are near ties for a near-zero row. Screening passes up to
+        # half of such rows from a faulty station, and any number may be exempt from it.
+        if upload.is_screened:
+            tied_count = int(row_counts[is_unsampled & is_own].sum()) // 2
+            max_tied_seconds = _MAX_REFINEMENT_SECONDS
+        else:
+            tied_count, max_tied_seconds = unsampled_count, _MAX_UNSCREENED_REFINEMENT_SECONDS
+        tied_seconds = estimate_refinement_seconds(
+            context.part_type.dimension, tied_count * context.bank_row_count, context.thread_count
+        )
+        is_uncertain |= tied_seconds > max_tied_seconds
         if refusal and find_refusal(seconds, 0.0) is None:  # Any part type's sample may admit it.
             is_uncertain = True
         own_seconds = float(_estimate_seconds(context, row_counts[-1:], pair_seconds[-1:])[0])

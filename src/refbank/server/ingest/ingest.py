@@ -329,7 +329,11 @@ class Ingest:
                 )
             if blob is None:
                 await self._backlog.admit_upload(
-                    archive, upload.station_id, upload.contribution_id, vectors
+                    archive,
+                    upload.station_id,
+                    upload.contribution_id,
+                    vectors,
+                    is_screened=not upload.is_exempt,
                 )
             if blob is None or blob not in archive.store.blobs:
                 blob = await asyncio.to_thread(

@@ -313,7 +313,9 @@ class Orphans:
                 f"has dimension={vectors.shape[1]}; expected {archive.part_type.dimension}"
             )
         station_id = contribution.receipt.station_id
-        await self._backlog.admit_upload(archive, station_id, item.contribution_id, vectors)
+        await self._backlog.admit_upload(
+            archive, station_id, item.contribution_id, vectors, is_screened=False
+        )
 
     async def _append_entries(self, archive: Archive, ingest: Ingest, item: OrphanEntries) -> bool:
         """Append a contribution and its retraction together, so that no version has only the

@@ -1,0 +1,21 @@
+# Near-zero rows delayed publishing beyond 15 minutes
+
+**Found by** an independent tester of the core: 110,000 approved rows with values near 1e-5, for a bank
+of 450,000 normalized rows and one merge thread, were unpublished after 957 s.
+
+**Cause.** All normalized rows are near ties for such a row, so a pair costs 33 ns instead of 1.4 ns.
+Admission considered near ties only among the new rows, so it took no sample.
+
+**Fix.** Admission also considers near ties with the bank. An upload that screening has not passed
+(approved, `skip_review`, a signed resend or an orphan) is sampled if the unsampled rows could then
+take 100 s. Screening holds an upload with mostly near-zero rows, so for one that has passed, half of
+its station's unsampled rows count, against 400 s. The sample then decides as before.
+
+Not chosen: counting every unsampled row against the bank. An hour's 24 x 4,000 rows for 2,000,000
+on 8 cores would be estimated at 757 s, and always sampled. They are still never sampled.
+
+**Cost.** With such a bank on 8 cores, an unscreened upload waits for a sample from about 13,000
+unsampled rows on, and one station's screened uploads from about 106,000.
+
+**Test.** `test_near_ties_with_the_bank_are_sampled_and_refused` in
+`tests/server/test_merge_admission.py`.

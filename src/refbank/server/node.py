@@ -124,6 +124,7 @@ class Node:
                 self._store,
                 self.catalog.list_members,
                 self.archives.repair_all_blobs,
+                lambda: self.disk.can_write,
             )
         )
 

@@ -76,10 +76,8 @@ class ScoreApi:
                 if query.version is None or isinstance(error, OverloadedError):
                     raise
                 # No replica holds that version. Every gateway asks the same storage node for it.
-                group = self._node.peers.list_admitted(
-                    self._node.catalog.list_group(part_type.group)
-                )
-                members = rank_version_hosts(group, part_type.name, query.version)
+                group = self._node.catalog.list_group(part_type.group)
+                members = rank_version_hosts(self._node.peers, group, part_type.name, query.version)
                 is_own = self._node.peers.member.group == part_type.group and (
                     members[:1] in ([], [self._node.peers.member])
                     or FORWARDED_HEADER in request.headers

@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import TypeVar, TypeVarTuple
 
 import msgspec
+from blake3 import blake3
 
 from refbank.banks.packing import select_missing_packs, summarize_packs
 from refbank.concurrency import gather_or_cancel
@@ -35,6 +36,7 @@ Ts = TypeVarTuple("Ts")
 
 _CONCURRENT_TRANSFER_COUNT = 8
 _CONCURRENT_PACK_COUNT = 4
+_SMALL_BLOB_TIMEOUT_SECONDS = 30.0
 _MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 
@@ -136,6 +138,18 @@ class BlobFetcher:
     async def read_locally(self, function: Callable[[*Ts], T], *arguments: *Ts) -> T:
         """Like `run_with_blobs`, for a blocking function, which runs in a thread."""
         return await self.run_with_blobs(lambda: asyncio.to_thread(function, *arguments))
+
+    async def read_remote_blob(self, digest: str) -> bytes:
+        """Return another node's copy of a small blob without storing it."""
+        path = f"/internal/part-types/{self._part_type}/blobs/{digest}"
+        for member, _ in self._list_sources(digest, None):
+            with suppress(UnavailableError, NotFoundError):
+                content = await self._peers.call_peer(
+                    member, "GET", path, timeout_seconds=_SMALL_BLOB_TIMEOUT_SECONDS
+                )
+                if blake3(content).hexdigest() == digest:
+                    return content
+        raise MissingBlobError(digest)
 
     def _list_sources(self, digest: str, source_id: str | None) -> list[tuple[Member, bool]]:
         """Return the nodes to ask, each with whether it should fetch the blob on our behalf."""

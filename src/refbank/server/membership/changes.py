@@ -28,6 +28,7 @@ from refbank.storage.metadata import MetadataStore, TransactionResult
 REPAIR_PATH = "/internal/admission/repair"
 _REPAIR_TIMEOUT_SECONDS = 600.0
 _ORPHAN_SEARCH_TIMEOUT_SECONDS = 60.0
+_FULL_DISK_HINT = " (a node that cannot write to its disk counts as down)"
 
 
 def _list_urls(member: Member) -> set[str]:
@@ -130,10 +131,21 @@ class Membership:
                 return
 
     async def _find_admitted_ids(self, members: Sequence[Member], changed: Member) -> set[str]:
-        node_ids = set().union(*_list_quorum_sets(members, changed).values())
+        """Omit the nodes that cannot write, from each set that has a majority without them.
+
+        Any other set accepts no writes already, and its full disks must stay replaceable.
+        """
+        quorum_sets = _list_quorum_sets(members, changed).values()
+        node_ids = set().union(*quorum_sets)
         asked = [member for member in members if member.node_id in node_ids]
         replies = await asyncio.gather(*map(self._exchange.exchange_with_peer, asked))
-        return {m.node_id for m, r in zip(asked, replies, strict=True) if r and r.is_admitted}
+        admitted = {
+            m.node_id: r for m, r in zip(asked, replies, strict=True) if r and r.is_admitted
+        }
+        writable_ids = {node_id for node_id, reply in admitted.items() if reply.can_write}
+        return set(admitted).difference(
+            *(ids - writable_ids for ids in quorum_sets if _has_majority(ids, writable_ids))
+        )
 
     async def _check_addition(self, members: Sequence[Member], member: Member) -> None:
         admitted_ids = await self._find_admitted_ids(members, member)
@@ -143,7 +155,7 @@ class Membership:
             if absent_ids and _has_majority(node_ids, admitted_ids) and not keeps_majority:
                 raise ConflictError(
                     f"adding node {member.node_id} would leave {name} without a majority; "
-                    f"first start or remove {', '.join(absent_ids)}"
+                    f"first start or remove {', '.join(absent_ids)}{_FULL_DISK_HINT}"
                 )
 
     async def readmit_spare(self, spare_id: str, group: str) -> None:
@@ -240,13 +252,14 @@ class Membership:
                 raise error_type(
                     f"removing node {node_id} would leave {name} without a majority: "
                     f"{len(node_ids & admitted_ids)} of {len(node_ids)} are up and admitted"
+                    f"{_FULL_DISK_HINT}"
                 )
             has_absent_node = bool(node_ids - admitted_ids)
             keeps_majority = is_majority(len(node_ids & admitted_ids), len(node_ids) + 1)
             if is_needed and is_replaced and has_absent_node and not keeps_majority:
                 raise UnavailableError(
                     f"replacing node {node_id} would leave {name} without a majority; first start "
-                    f"or remove {', '.join(sorted(node_ids - admitted_ids))}"
+                    f"or remove {', '.join(sorted(node_ids - admitted_ids))}{_FULL_DISK_HINT}"
                 )
         # A node that is not admitted gives no redundancy that its removal could take away.
         if node_id in admitted_ids and not is_replaced:

@@ -61,6 +61,7 @@ class Rejoin:
         metadata: MetadataStore,
         get_members: GetMembers,
         repair_blobs: Callable[[], Awaitable[None]],
+        can_write: Callable[[], bool] = lambda: True,
     ) -> None:
         """`repair_blobs` returns once this node holds every blob of its storage group."""
         self._config, self._metadata, self._repair_blobs = config, metadata, repair_blobs
@@ -71,7 +72,9 @@ class Rejoin:
             config.node_id,
             has_marker=self._marker_path.exists() and not has_etcd_data,
         )
-        self._exchange = ProgressExchange(config.member, transport, get_members, self._state_file)
+        self._exchange = ProgressExchange(
+            config.member, transport, get_members, self._state_file, can_write
+        )
         self._is_checked = False
         self._sqlite_check = SqliteCheck(config, metadata) if config.metadata == "sqlite" else None
         self._etcd_cluster: EtcdCluster | None = None

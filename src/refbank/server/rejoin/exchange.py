@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 from aiohttp import web
@@ -34,6 +34,7 @@ class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
     etcd_link_count: int = 0  # the other members that the sender's etcd is connected to
     # While a sender that voted on an old disk leaves etcd: the voters that resumed with it.
     resumed_node_ids: frozenset[str] = frozenset()
+    can_write: bool = True  # A release before 0.5.0 does not send it.
 
 
 def _list_boot_ids(records: Mapping[str, Progress]) -> dict[str, str]:
@@ -42,9 +43,14 @@ def _list_boot_ids(records: Mapping[str, Progress]) -> dict[str, str]:
 
 class ProgressExchange:
     def __init__(
-        self, member: Member, transport: Transport, get_members: GetMembers, state_file: StateFile
+        self,
+        member: Member,
+        transport: Transport,
+        get_members: GetMembers,
+        state_file: StateFile,
+        can_write: Callable[[], bool] = lambda: True,
     ) -> None:
-        self._member, self._transport = member, transport
+        self._member, self._transport, self._can_write = member, transport, can_write
         self._get_members, self._state_file = get_members, state_file
         self._exchanges = SingleFlight()
         self.peer_records = state_file.state.peer_records  # fsynced with the next own record
@@ -80,6 +86,7 @@ class ProgressExchange:
             durable_boot_ids=_list_boot_ids(state.peer_records),
             etcd_link_count=self.etcd_link_count,
             resumed_node_ids=self.resumed_node_ids,
+            can_write=self._can_write(),
         )
 
     def _apply_message(self, message: ProgressMessage) -> None:

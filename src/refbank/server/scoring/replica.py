@@ -31,9 +31,15 @@ _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its 
 _LOAD_MEMORY_RATIO = 2  # Other banks may be loading too.
 
 
-def rank_version_hosts(group: Sequence[Member], part_type: str, version: int) -> list[Member]:
-    """Order the storage nodes for a version that no replica holds. The first one loads it."""
-    return rank_members(group, f"{part_type}/{version}")
+def rank_version_hosts(
+    peers: Peers, group: Sequence[Member], part_type: str, version: int
+) -> list[Member]:
+    """Order the storage nodes for a version that no replica holds. The first one loads it.
+
+    A node that cannot write may lack the version's blobs, and cannot fetch them.
+    """
+    members = peers.list_writable(group) or peers.list_admitted(group)
+    return rank_members(members, f"{part_type}/{version}")
 
 
 class BankReplica(Subscriber):
@@ -144,10 +150,9 @@ class BankReplica(Subscriber):
         try:
             (await self.load_version(manifest.digest, shards)).is_committed = True
         except MissingBlobError:
-            group = self._peers.list_admitted(self.archive.list_group())
-            if rank_version_hosts(group, self.archive.name, manifest.version)[:1] == [
-                self._peers.member
-            ]:
+            group = self.archive.list_group()
+            hosts = rank_version_hosts(self._peers, group, self.archive.name, manifest.version)
+            if hosts[:1] == [self._peers.member]:
                 self.request_old_version(manifest)
 
     def release_shards(self, kept_shards: Collection[int]) -> None:

@@ -144,6 +144,8 @@ class ScoringService:
             return encoded  # A node that cannot write could not fetch the blob.
         try:
             return bytes(await archive.fetcher.read_locally(archive.store.blobs.read, digest))
+        except OSError:  # The disk is full or has failed.
+            return await archive.fetcher.read_remote_blob(digest)
         except MissingBlobError as error:
             head = self._coordinator.catalog.heads.get(name)
             if file_name == "manifest" or head is None or version >= head.version:

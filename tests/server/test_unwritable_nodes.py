@@ -1,0 +1,73 @@
+"""A node that stays admitted although its disk accepts no writes."""
+
+import resource
+import urllib.request
+
+import msgspec
+import numpy as np
+import psutil
+import pytest
+from blake3 import blake3
+
+from refbank import Client
+from refbank.errors import ConflictError
+from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Three storage nodes, of which node-2 cannot write."""
+    with LocalCluster(tmp_path, 3) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", 16, 200)
+        publish_rows(client, 0)
+        wait_until(lambda: all(node.admitted for node in client.get_status().nodes))
+        process = psutil.Process(cluster.get_process_id(2))
+        process.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        with Client(cluster.endpoints[:1], cluster.admin_token) as observer:
+            wait_until(lambda: not observer.get_status().nodes[2].can_write)
+        yield cluster
+
+
+def publish_rows(client, sequence):
+    rows = np.random.default_rng(sequence).standard_normal((10, 16), np.float32)
+    receipt = client.submit_contribution(
+        "door", rows, station_id="s", sequence=sequence, skip_review=True
+    )
+    return client.wait_until_published(receipt), rows
+
+
+def test_old_versions_are_scored_by_the_writable_nodes(cluster):
+    client = cluster.create_client()
+    rows_by_version = dict(publish_rows(client, sequence) for sequence in range(1, 5))
+    for index in range(2):  # No replica then holds an old version.
+        cluster.kill_node(index)
+        cluster.start_node(index)
+    for version, rows in rows_by_version.items():
+        result = client.score_patches("door", rows, version=version, timeout_seconds=60)
+        assert (result.version, result.distances.max()) == (version, 0)
+
+
+def test_member_changes_keep_a_writable_majority(cluster):
+    client = cluster.create_client()
+    member = client.get_status().nodes[0].member
+    url = f"http://127.0.0.1:{cluster._ports.choose_port()}"
+    added = msgspec.structs.replace(member, node_id="node-3", url=url)
+    with pytest.raises(ConflictError, match=r"without a majority.*node-2"):
+        client.add_member(added)
+    with pytest.raises(ConflictError, match="without a majority"):
+        client.remove_member("node-0", is_replaced=True)
+    client.remove_member("node-2", is_replaced=True)
+    assert publish_rows(client, 1)[0] == 2
+
+
+def test_a_gateway_serves_a_router_that_it_cannot_store(cluster):
+    digest = cluster.create_client().get_manifest("door").router
+    (cluster.get_data_directory(2) / "part-types/door/blobs" / digest).unlink(missing_ok=True)
+    request = urllib.request.Request(
+        f"{cluster.endpoints[2]}/v1/part-types/door/versions/1/router",
+        headers={"Authorization": f"Bearer {cluster.admin_token}"},
+    )
+    with urllib.request.urlopen(request, timeout=60) as response:
+        assert blake3(response.read()).hexdigest() == digest

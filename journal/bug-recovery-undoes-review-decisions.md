@@ -12,9 +12,13 @@ without a quorum runs no etcd, so its node reads a copy of its directory. Stores
 held uploads' withdrawals, withdrawn approvals, unmatched retractions and credentials of the others are added. A
 running voter whose store cannot be read, such as a restarted one of release 0.4.0, is named in the report.
 
-**Limit.** Decisions that no reachable store has are still lost, also with an old SQLite file. A voter that returns
-later does not repeat them.
+A voter that missed the recovery reads its old etcd directory before it replaces it, and repeats the rejections, held
+uploads' withdrawals and unmatched retractions that the cluster lacks. `orphans restore` refuses a rejected upload.
 
-**Cost.** One read for each running voter, and the internal endpoint `/internal/store-snapshot`.
+**Limit.** Decisions that no surviving store has are lost, also with an old SQLite file. A late voter does not bring
+back held uploads, withdrawn approvals or entries of the list of credentials.
 
-**Tests.** `test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_running_survivor`, `test_surviving_stores.py`.
+**Cost.** One read for each running voter, one for each stale voter of a recovered cluster, and the internal endpoint `/internal/store-snapshot`.
+
+**Tests.** `test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor`,
+`test_a_rejected_orphan_is_not_restored`, `test_surviving_stores.py`.

@@ -91,9 +91,9 @@ def test_recovery_keeps_held_and_rejected_uploads(tmp_path, create_rows, metadat
         client.wait_until_published(client.approve_contribution("door", held_id))
 
 
-@pytest.mark.parametrize("is_survivor_restarted", [False, True])
-def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_running_survivor(
-    tmp_path, create_rows, is_survivor_restarted
+@pytest.mark.parametrize("survivor_state", ["running", "restarted", "stopped"])
+def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor(
+    tmp_path, create_rows, survivor_state
 ):
     def count_starts():
         return cluster.get_log_path(2).read_text().count("kernels are compiled")
@@ -113,19 +113,25 @@ def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_running_survivor(
         client.create_part_type("hood", 16, 5000, **limit)
         cluster.stop_node(1)
         shutil.rmtree(cluster.get_data_directory(1))
-        if is_survivor_restarted:
+        if survivor_state != "running":
             cluster.stop_node(2)
+        if survivor_state == "restarted":
             start_count = count_starts()
             cluster.start_node(2)
             wait_until(lambda: count_starts() > start_count, **limit)
         run_command("cluster", "recover", "--config", cluster.get_config_path(0), "--yes")
-        for index in (0, 1):
+        for index in range(3 if survivor_state == "stopped" else 2):
             cluster.start_node(index)
         cluster.wait_until_ready()
+        if survivor_state == "stopped":
+            log_path = cluster.get_log_path(2)
+            wait_until(lambda: "deferred lost withdrawals" in log_path.read_text(), **limit)
+            assert hold_upload(client, rows[2], "held-2", **limit) == later_id
+        else:
+            assert credential in client.list_credentials(**limit)
 
         held = client.list_held_contributions("door", **limit)
         assert [item.contribution_id for item in held] == [held_id, later_id]
-        assert credential in client.list_credentials(**limit)
         with pytest.raises(errors.ContributionRejectedError):
             client.submit_contribution("door", rows[0], station_id="held-0", sequence=1, **limit)
         receipts = [client.approve_contribution("door", i, **limit) for i in (held_id, later_id)]

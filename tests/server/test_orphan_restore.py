@@ -146,6 +146,14 @@ async def test_an_interrupted_restore_completes_when_it_is_repeated(nodes, monke
     assert [entry.contribution.receipt for entry in chunk.entries] == [contribution.receipt]
 
 
+async def test_a_rejected_orphan_is_not_restored(nodes):
+    node, contribution = nodes[0], create_contribution(nodes[0].write_rows(1), 5)
+    await node.coordinator.transact(puts={keys.format_rejected_key("p", CONTRIBUTION_ID): b"{}"})
+    with pytest.raises(ConflictError, match="was rejected"):
+        await restore_entries(node, [contribution])
+    assert not (await node.coordinator.transact(reads=[keys.format_entry_prefix("p")])).records
+
+
 async def recover_orphan(node, records):
     """Return the tail of a recovery on `node`, which already reports one orphan."""
     batch = ApprovalRows(approval=APPROVAL, row_indices=(3,), patch_indices=(0,))

@@ -43,6 +43,7 @@ from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
 from refbank.server.ingest.head_witness import HeadWitness
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.lost_decisions import LostDecisions
 from refbank.server.ingest.orphaned_removals import OrphanedRemovals
 from refbank.server.ingest.orphans import SEARCH_INTERVAL_SECONDS, Orphans
 from refbank.server.ingest.removal_witness import RemovalWitness
@@ -124,6 +125,7 @@ class Node:
                 self._store,
                 self.catalog.list_members,
                 self.archives.repair_all_blobs,
+                LostDecisions(config, self.coordinator, self.archives).repeat_decisions,
                 lambda: self.disk.can_write,
             )
         )

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import tempfile
-from pathlib import Path
 
 from aiohttp import web
 
@@ -19,7 +17,7 @@ from refbank.server.archive.entry_copies import (
     MISSING_BLOBS_PATH,
     read_all_copies,
 )
-from refbank.server.etcd.offline_store import STORE_SNAPSHOT_PATH, OfflineStore
+from refbank.server.etcd.offline_store import STORE_SNAPSHOT_PATH, read_own_snapshot
 from refbank.server.ingest.orphans import ORPHAN_BLOB_PATH, ORPHANS_PATH
 from refbank.server.node import Node
 
@@ -96,8 +94,7 @@ class OrphanApi:
         config = self._node.config
         if config.metadata != "etcd":
             raise NotFoundError(f"node {config.node_id} has metadata={config.metadata!r}")
-        with tempfile.TemporaryDirectory(prefix="recovery-", dir=config.data_directory) as path:
-            return create_json_response(await OfflineStore(config, Path(path)).read_old_store())
+        return create_json_response(await read_own_snapshot(config))
 
     async def list_entry_copies(self, _: web.Request) -> web.Response:
         reading = asyncio.to_thread(read_all_copies, self._node.config.data_directory)

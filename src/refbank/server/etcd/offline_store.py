@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import shutil
+import tempfile
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
@@ -161,3 +162,9 @@ class OfflineStore:
             for key, value in values.items():
                 await store.transact(puts={key: value})
             return await store.transact(reads=[keys.CATALOG])
+
+
+async def read_own_snapshot(config: NodeConfig) -> TransactionResult:
+    """Read a copy of this node's etcd directory."""
+    with tempfile.TemporaryDirectory(prefix="recovery-", dir=config.data_directory) as path:
+        return await OfflineStore(config, Path(path)).read_old_store()

@@ -331,7 +331,8 @@ class Orphans:
             keys.format_withdrawal_prefix(name, contribution_id),
         ]
         deferred_key = keys.format_deferred_withdrawals_key(name, contribution_id)
-        checked_keys = [unmatched_key, deferred_key]
+        rejected_key = keys.format_rejected_key(name, contribution_id)
+        checked_keys = [unmatched_key, deferred_key, rejected_key]
         if item.contribution is not None:
             checked_keys.append(keys.format_quota_key(name, item.contribution.receipt.station_id))
         snapshot = await ingest.read_ledger([*tail_keys, *checked_keys, *sequence_keys])
@@ -341,6 +342,8 @@ class Orphans:
         if record is None:
             if item.contribution is None:
                 raise ConflictError("is a retraction of a contribution that the ledger lacks")
+            if rejected_key in snapshot.records:
+                raise ConflictError("was rejected in a review; discard it")
             entries.append(msgspec.structs.replace(item.contribution, was_orphan=True))
             reset_keys = await archive.replicate_blobs(
                 [item.contribution.blob], archive.version, wait_for_all=False

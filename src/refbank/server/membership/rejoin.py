@@ -61,9 +61,14 @@ class Rejoin:
         metadata: MetadataStore,
         get_members: GetMembers,
         repair_blobs: Callable[[], Awaitable[None]],
+        repeat_decisions: Callable[[], Awaitable[None]] | None = None,
         can_write: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`repair_blobs` returns once this node holds every blob of its storage group."""
+        """`repair_blobs` returns once this node holds every blob of its storage group.
+
+        A stale voter calls `repeat_decisions` while it still has its old etcd directory.
+        """
+        self._repeat_decisions = repeat_decisions
         self._config, self._metadata, self._repair_blobs = config, metadata, repair_blobs
         self._marker_path = config.data_directory / BOOTSTRAP_MARKER_NAME
         has_etcd_data = (config.data_directory / ETCD_DIRECTORY_NAME).exists()
@@ -273,6 +278,8 @@ class Rejoin:
         await self._check_membership()
         # Fails each upload or commit in progress that has counted a copy on the old disk.
         await self._metadata.transact(puts={keys.DISK_RESETS + self._config.node_id: b""})
+        if self._etcd_member is not None and self._repeat_decisions is not None:
+            await self._repeat_decisions()
         await self._repair_blobs()
         trigger_failpoint("rejoin-after-repair")
 

@@ -1,0 +1,92 @@
+"""Repeats the decisions that only a returning voter's etcd directory has, before it is replaced."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Mapping
+
+import msgspec
+
+from refbank.errors import RefbankError
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_epoch, decode_part_type
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.config import NodeConfig
+from refbank.server.etcd.offline_store import read_own_snapshot
+from refbank.server.ledger.held_uploads import (
+    HeldEntry,
+    decode_deferred_withdrawals,
+    list_held_keys,
+)
+from refbank.server.ledger.tail import Entry
+from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
+from refbank.storage.metadata import Record
+
+logger = logging.getLogger(__name__)
+
+
+async def _repeat_rejections(archive: Archive, old_records: Mapping[str, Record]) -> None:
+    """If such an upload has been approved since, the ledger prevails over its record."""
+    prefix = keys.format_rejected_key(archive.name, "")
+    current = await archive.coordinator.transact(reads=[prefix])
+    for key, record in old_records.items():
+        if key.startswith(prefix) and key not in current.records:
+            review = msgspec.json.decode(record.value, type=HeldEntry).review
+            held_key, reservation_key = list_held_keys(review)
+            await archive.coordinator.transact(
+                conditions={reservation_key: 0},
+                puts={reservation_key: review.contribution_id.encode()},
+            )
+            await archive.coordinator.transact(
+                conditions={key: 0}, puts={key: record.value}, deletes=[held_key]
+            )
+            logger.warning("repeated the rejection of contribution_id=%s", review.contribution_id)
+
+
+async def _copy_lost_removals(archive: Archive, old_records: Mapping[str, Record]) -> None:
+    """As entry copies they are orphans, which the node repeats once it is admitted."""
+    name, prefix = archive.name, keys.format_deferred_withdrawals_key(archive.name, "")
+    reads = [prefix, keys.format_unmatched_key(name, ""), keys.format_rejected_key(name, "")]
+    records = (await archive.coordinator.transact(reads=reads)).records
+    entries: list[Entry] = [
+        item
+        for item in decode_unmatched_retractions(old_records, name)
+        if keys.format_unmatched_key(name, item.contribution_id) not in records
+    ]
+    for contribution_id in (k.removeprefix(prefix) for k in old_records if k.startswith(prefix)):
+        if keys.format_rejected_key(name, contribution_id) not in records:
+            recorded = decode_deferred_withdrawals(records, name, contribution_id)
+            row_indices = {index for item in recorded for index in item.row_indices}
+            old = decode_deferred_withdrawals(old_records, name, contribution_id)
+            entries += [item for item in old if not row_indices.issuperset(item.row_indices)]
+    await asyncio.to_thread(archive.copies.write_entries, entries)
+
+
+class LostDecisions:
+    def __init__(self, config: NodeConfig, coordinator: Coordinator, archives: Archives) -> None:
+        self._config, self._coordinator, self._archives = config, coordinator, archives
+        self._completed_epoch = 0
+
+    async def repeat_decisions(self) -> None:
+        """Idempotent. An unreadable directory must not keep the node from catching up."""
+        await self._coordinator.refresh_catalog()
+        catalog = self._coordinator.catalog
+        if (epoch := catalog.position[0]) == self._completed_epoch:
+            return
+        try:
+            old_records = (await read_own_snapshot(self._config)).records
+        except RefbankError as error:
+            logger.warning("the decisions in the old etcd directory are not repeated: %s", error)
+            old_records = {}
+        prefixes = (keys.REJECTED_UPLOADS, keys.DEFERRED_WITHDRAWALS, keys.UNMATCHED_RETRACTIONS)
+        names = {key.split("/")[2] for key in old_records if key.startswith(prefixes)}
+        for name in names if decode_epoch(old_records) < epoch else ():
+            old, current = decode_part_type(old_records, name), catalog.part_types.get(name)
+            if old and current and old.part_type_id == current.part_type_id:
+                archive = await self._archives.open_archive(name)
+                await _repeat_rejections(archive, old_records)
+                await _copy_lost_removals(archive, old_records)
+        self._completed_epoch = epoch

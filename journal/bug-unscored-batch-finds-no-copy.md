@@ -26,3 +26,7 @@ copies; its other rows now stand in for the bank. The tests are
 fails. The first test shows that with `error_type`. While a request is delayed and a search is
 provisional, the sync now stops at the first new upload with a batch from before the withdrawal.
 Later uploads wait behind it. A permanent refusal stops none, since only a retraction ends it.
+
+**Nodes of 0.4.0** do not serve withdrawn rows, and their refusal also skipped the wait for the
+withdrawal's version. An independent tester of these fixes showed that the copy was then published, and
+not listed. The sync now waits there too; `has_old_nodes` in the first test shows it.

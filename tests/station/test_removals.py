@@ -219,12 +219,16 @@ def test_withdrawal_of_an_evicted_batch_quarantines_its_copy(line):
 
 
 @pytest.mark.parametrize("error_type", [None, errors.UnavailableError, errors.OverloadedError])
+@pytest.mark.parametrize("has_old_nodes", [False, True])
 def test_withdrawal_of_a_batch_that_was_summarized_offline_quarantines_its_copy(
-    line, monkeypatch, error_type
+    line, monkeypatch, error_type, has_old_nodes
 ):
     def fail_request(*_, **__):
         raise errors.UnavailableError("no node answered")
 
+    if has_old_nodes:
+        export_rows = Mock(side_effect=errors.NotFoundError("release 0.4.0 lacks this path"))
+        monkeypatch.setattr(line.client, "export_withdrawn_vectors", export_rows)
     part = 10 + create_part(0, 12)  # In the bank, these rows look as near as normal ones.
     copy = part + 1.2 * create_part(1, 12)
     monkeypatch.setattr(

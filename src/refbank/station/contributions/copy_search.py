@@ -75,10 +75,10 @@ class CopySearch:
             )
         except NotFoundError:  # The withdrawal is not recorded, or the node is not upgraded.
             rows.is_final = False
-            return
-        if len(vectors) != len(row_indices := record.list_withdrawn_rows()):
-            raise UnavailableError(f"contribution_id={contribution_id} has another withdrawal")
-        rows.add_rows(vectors[np.isin(row_indices, selected)])
+        else:
+            if len(vectors) != len(row_indices := record.list_withdrawn_rows()):
+                raise UnavailableError(f"contribution_id={contribution_id} has another withdrawal")
+            rows.add_rows(vectors[np.isin(row_indices, selected)])
         if selected and record.withdrawn_version is None and self._waits_for_publication:
             bank.client.wait_until_retracted(bank.part_type, contribution_id, bank.timeout_seconds)
         elif selected and record.withdrawn_version is not None and (head := bank.read_head()):

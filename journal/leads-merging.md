@@ -37,3 +37,13 @@ for 4,000 rows into a full `diffuse` bank of 10,000, whose worst-case estimate i
 Healthy rows get cheaper with age, so a worst case of one cell for each new row would refuse ordinary uploads.
 The estimate needs a sample of how many rows evict one, which was not built. `merge_slowdown` reacts one
 version later. `test_the_work_of_an_upload_does_not_grow_with_the_history` is expected to fail.
+
+## From an independent tester of the core, settled by reading
+
+- **A resize was interrupted after 10 s, not 150 s.** A round that holds acknowledgements only because
+  it was expected to be short releases the hold first. The 10 s apply only once steady uploads have
+  made the hold necessary, and keep a resize from blocking uploads. The resize continues in later
+  versions. The manual now states this limit too.
+- **A merge that fails before its lease has no backoff.** `_run_merge` now records a failure to open
+  the archive or to fetch the inputs. A failure to take the lease is one of the metadata store, which
+  affects every part type alike.

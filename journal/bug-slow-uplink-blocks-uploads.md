@@ -22,3 +22,14 @@ the slowest permitted rate would make each sync wait 14 minutes if an outage beg
 replacement PC never received the 16 MiB page of a retracted summary within the timeout, so no sync
 sent anything. Received bytes now restart the timeout for removed rows, exported versions and blobs, so
 those calls can last longer than before. Test: `tests/client/test_slow_downloads.py`.
+
+**Long lists** were missed, as an independent tester of that fix showed. At 1 Mbit/s, the IDs of 614,400
+rows that were retracted for another station never arrived. Every sync then skipped its recheck, and
+approvals were sent one sync late. Lists of vector IDs and ledger records now restart the timeout too,
+except for the request that a verdict makes for an override.
+
+**The node cut off slow readers,** which the same tester showed at 60 kB/s through a proxy, three times the
+minimum rate. The kernel's send buffer had grown to 4 MiB, so one write waited over 15 s while bytes
+moved. `TCP_NOTSENT_LOWAT` now limits unsent bytes to 128 KiB. On a busy machine, the median export of
+31 MiB over loopback rose from 64 to 89 ms. A proxy that itself buffers megabytes can still hide the
+progress. Test: `tests/server/test_slow_readers.py`.

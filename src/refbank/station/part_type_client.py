@@ -86,6 +86,7 @@ class PartTypeClient:
             self.part_type,
             after_version=after_version,
             version=version,
+            restart_timeout_on_progress=True,
             timeout_seconds=self.timeout_seconds,
         )
 

@@ -308,7 +308,12 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         while True:
             try:
                 page = await self._request(
-                    "GET", path, list[ContributionRecord], timeout_seconds, query=query | filters
+                    "GET",
+                    path,
+                    list[ContributionRecord],
+                    timeout_seconds,
+                    restart_timeout_on_progress=True,
+                    query=query | filters,
                 )
             except InvalidInputError:
                 if set(filters.values()) <= {None}:

@@ -66,22 +66,38 @@ class VersionCalls(BaseCalls):
             report_progress(min(offset + limit, manifest.row_count))
         return vectors
 
-    async def _request_ids(self, path: str, timeout_seconds: float, **query: int) -> VectorIds:
-        body = await self._connection.request_bytes("GET", path, timeout_seconds, query=query)
+    async def _request_ids(
+        self, path: str, timeout_seconds: float, restart_timeout_on_progress: bool, **query: int
+    ) -> VectorIds:
+        body = await self._connection.request_bytes(
+            "GET",
+            path,
+            timeout_seconds,
+            restart_timeout_on_progress=restart_timeout_on_progress,
+            query=query,
+        )
         return decode_array(body).astype(np.int64)
 
     async def export_vector_ids(
         self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT
     ) -> VectorIds:
         path = format_version_path(part_type, version, "vector-ids")
-        return await self._request_ids(path, timeout_seconds)
+        return await self._request_ids(path, timeout_seconds, restart_timeout_on_progress=True)
 
     async def list_removed_vector_ids(
-        self, part_type: str, *, after_version: int, version: int, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        *,
+        after_version: int,
+        version: int,
+        restart_timeout_on_progress: bool = False,
+        timeout_seconds: float = TIMEOUT,
     ) -> VectorIds:
         """Return the rows that any version above `after_version`, up to `version`, removed."""
         path = format_version_path(part_type, version, "removed-vector-ids")
-        return await self._request_ids(path, timeout_seconds, after_version=int(after_version))
+        return await self._request_ids(
+            path, timeout_seconds, restart_timeout_on_progress, after_version=int(after_version)
+        )
 
     async def list_packs(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT

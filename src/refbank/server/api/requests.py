@@ -20,6 +20,7 @@ from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
 from refbank.server.api.pacing import Deadline, SlowTransferError, write_paced
+from refbank.system.sockets import set_optional_option
 from refbank.vectors import Vectors, convert_to_rows
 
 T = TypeVar("T")
@@ -28,6 +29,7 @@ CREDENTIAL_KEY = web.RequestKey("credential", Credential)
 RESERVATION_KEY = web.RequestKey("reservation", Reservation)  # absent between nodes
 BINARY_TYPE = "application/octet-stream"
 _MAX_INLINE_BYTES = 2**21  # converting a larger array would delay the event loop
+_MAX_UNSENT_BYTES = 2**17  # in the kernel; the minimum rate sends them within MAX_LAG_SECONDS
 
 
 def check_body_size(request: web.Request, max_bytes: int) -> int:
@@ -139,6 +141,9 @@ async def send_response(request: web.Request, response: web.StreamResponse) -> w
         return response
     stream = web.StreamResponse(status=response.status, headers=response.headers)
     stream.content_length = len(body)
+    if request.transport is not None:  # Otherwise a write waits until megabytes have been sent.
+        connection = request.transport.get_extra_info("socket")
+        set_optional_option(connection, "TCP_NOTSENT_LOWAT", _MAX_UNSENT_BYTES)
     try:
         await stream.prepare(request)
         await write_paced(stream.write, [body])

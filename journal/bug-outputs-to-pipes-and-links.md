@@ -16,3 +16,8 @@ standard error if the output is standard output.
 
 **Test.** `test_standard_output_receives_only_the_array` and
 `test_calibration_export_follows_a_symbolic_link`.
+
+A second tester found that a failed calibration export then emptied an earlier one that cannot be renamed,
+such as a file mounted into a container, and that one to `/dev/null` raised `struct.error`. Such an export
+now goes to a temporary file first, which costs its size in the temporary directory:
+`test_failed_calibration_export_keeps_a_mounted_file`.

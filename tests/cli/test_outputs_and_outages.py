@@ -50,6 +50,17 @@ def test_verify_and_trace_work_without_quorum_reads(part_type, admin_cli, monkey
     assert admin_cli.read_json(*arguments, "--no-from-quorum")["receipt"]["row_count"] == 20
 
 
+def test_verify_accepts_a_retired_part_type_and_a_reused_name(part_type, admin_cli, admin_client):
+    admin_client.retire_part_type(part_type)
+    assert "PASS  shards" in admin_cli.read_text("verify", part_type, "--version", 1)
+    admin_client.delete_part_type(part_type)
+    admin_client.create_part_type(part_type, 16, 100)
+    admin_cli.read_text("contribute", part_type, "rows.npy")
+    assert "PASS  shards" in admin_cli.read_text("verify", part_type, "--version", 2)
+    admin_client.resize_part_type(part_type, 10)
+    assert "PASS  shards" not in admin_cli.read_text("verify", part_type, "--version", 2)
+
+
 def test_csv_conversion_skips_a_pandas_header_after_a_separator_line(cli):
     Path("bank.csv").write_text("sep=,\n0,1,2\n0.5,1.5,2.5\n")
     assert "skiprows=2" in cli.read_error("contribute", "door", "bank.csv")

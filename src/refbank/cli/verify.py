@@ -24,8 +24,6 @@ from refbank.cli.options import (
 from refbank.cli.output import create_progress, print_json
 from refbank.system.cores import count_available_cores
 
-_SURVEY_TIMEOUT_SECONDS = 10.0  # A survey needs no quorum, but waits for every unresponsive node.
-
 
 def verify_bank(
     part_type: PartTypeArgument,
@@ -48,9 +46,10 @@ def verify_bank(
         client = resources.enter_context(open_client(config))
         progress = resources.enter_context(create_progress())
         manifest = client.get_manifest(part_type, version)
-        is_head = (
-            version is None
-            or version >= client.survey_heads(part_type, timeout_seconds=_SURVEY_TIMEOUT_SECONDS)[0]
+        # The status needs no quorum, and includes retired part types.
+        is_head = version is None or not any(
+            status.part_type.name == part_type and status.version > version
+            for status in client.get_status().part_types
         )
         if cache_directory is None:
             cache_directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import math
 import numbers
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+
+import numpy as np
 
 from refbank.errors import InvalidInputError
 from refbank.station.replica.status import ScoringMode
@@ -44,6 +46,9 @@ class StationOptions:
     adopt_cluster_id: str | None
 
     def __post_init__(self) -> None:
+        for field in fields(self):  # NumPy scalars overflow, and cannot be stored.
+            if isinstance(value := getattr(self, field.name), np.generic):
+                object.__setattr__(self, field.name, value.item())
         for name in _LIMIT_NAMES:
             if (value := getattr(self, name)) is not None and not 1 <= value < math.inf:
                 raise InvalidInputError(f"{name}={value}; expected a finite value of at least 1")

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import errno
 import os
+import shutil
 import sqlite3
 import stat
 import sys
@@ -203,10 +204,11 @@ def _is_replaceable(path: Path) -> bool:
 
 
 @contextlib.contextmanager
-def open_private_file(path: Path) -> Iterator[BinaryIO]:
+def open_private_file(path: Path, *, is_spooled: bool = False) -> Iterator[BinaryIO]:
     """Open an output `path`, which may be a pipe or a device, for its owner alone.
 
     A regular file is replaced only if the block succeeds, unless it cannot be renamed.
+    With `is_spooled`, the block gets a seekable file, and its failure changes no kind of output.
     """
     if _is_replaceable(path):
         target = path.resolve()
@@ -219,6 +221,13 @@ def open_private_file(path: Path) -> Iterator[BinaryIO]:
             replace_file(Path(name), target)
         finally:
             delete_unused_file(Path(name))
+        return
+    if is_spooled:
+        with tempfile.TemporaryFile() as spool:
+            yield spool
+            spool.seek(0)
+            with open_private_file(path) as output:
+                shutil.copyfileobj(spool, output)
         return
     with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.

@@ -130,7 +130,7 @@ class ScoringCalls(BaseCalls):
         return self._get_scorer(part_type).floor
 
     async def raise_floor(self, part_type: str, version: int, digest: str) -> None:
-        self._get_scorer(part_type).raise_floor(version, digest)
+        self._get_scorer(part_type).raise_floor(int(version), digest)
 
     async def discard_floor(self, part_type: str, version: int, digest: str) -> None:
         """Undo `raise_floor` with another cluster's `version` and `digest`. Other floors stay."""

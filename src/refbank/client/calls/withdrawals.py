@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
+import numpy as np
 
 from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.ledger import LedgerCalls
@@ -19,6 +21,10 @@ from refbank.protocol.withdrawals import (
     WithdrawalRequest,
     WithdrawalResult,
 )
+
+
+def _convert_indices(value: Any) -> object:
+    return value.tolist() if isinstance(value, np.ndarray | np.generic) else list(value)
 
 
 class WithdrawalCalls(LedgerCalls):
@@ -52,11 +58,12 @@ class WithdrawalCalls(LedgerCalls):
         """
         path, size = format_path(part_type, "withdrawals"), MAX_WITHDRAWN_CONTRIBUTION_COUNT
         total = WithdrawalResult(contribution_ids=[], held_ids=[])
-        for start in range(0, len(contributions), size):
+        selections = msgspec.to_builtins(list(contributions), enc_hook=_convert_indices)
+        for start in range(0, len(selections), size):
             message = create_message(
                 WithdrawalRequest,
                 reason=reason,
-                contributions=list(contributions[start : start + size]),
+                contributions=selections[start : start + size],
                 approval=msgspec.to_builtins(approval),
             )
             with explain_missing_endpoint():

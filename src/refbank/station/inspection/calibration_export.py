@@ -104,7 +104,7 @@ def export_to_file(directory: Path, properties: Properties, path: Path) -> Calib
     """Export the state in `directory`, which a Station may be using, atomically and privately."""
     if not path.absolute().parent.is_dir():
         raise InvalidInputError(f"cannot write {path}: its directory does not exist")
-    with open_private_file(path) as output:
+    with open_private_file(path, is_spooled=True) as output:
         return _write_export(directory, properties, output)
 
 

@@ -83,7 +83,8 @@ def test_a_restored_cluster_continues_above_every_version(
         assert "use a new directory" in run_command(cluster, "backup", backup)[1]
         damaged = shutil.copytree(backup, tmp_path / "damaged")
         (damaged / path.relative_to(backup)).write_bytes(b"corrupt")
-        assert "is missing or corrupt" in run_command(cluster, "restore", damaged)[1]
+        output = run_command(cluster, "restore", damaged)[1]
+        assert f"blob {path.name}" in output and "is missing or corrupt" in output
         with pytest.raises(errors.NotFoundError):
             client.get_manifest("panel")
 

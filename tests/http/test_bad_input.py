@@ -42,7 +42,7 @@ def test_scores_match_brute_force(send_request, published_bank, create_rows, enc
     patches = np.concatenate([create_rows(50, 3), published_bank.rows[:2]])
     expected, body = published_bank.compute_distances(patches), encode_npy(patches)
     path = "/v1/part-types/published/scores"
-    response = send_request("POST", path, iter([body[:100], body[100:]]), index=index)  # chunked
+    response = send_request("POST", path, [body[:100], body[100:]], index=index)  # chunked
     records = np.load(io.BytesIO(response.body))
     assert response.headers["Refbank-Version"] == "1"
     np.testing.assert_allclose(records["distance"], expected.min(axis=1), rtol=1e-6)
@@ -163,7 +163,7 @@ def test_oversized_body_is_refused_before_it_is_sent(
 
 
 def test_oversized_chunked_body_is_refused(send_request):
-    chunks = iter([b'{"dimension": 16}', b" " * MAX_JSON_BYTES])
+    chunks = [b'{"dimension": 16}', b" " * MAX_JSON_BYTES]
     response = send_request("PUT", "/v1/part-types/oversized", chunks)
     assert response.status == 400 and str(MAX_JSON_BYTES) in response.decode_json()["message"]
 

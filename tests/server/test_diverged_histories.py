@@ -1,9 +1,11 @@
 """A node returns with a catalog whose versions the metadata store has lost."""
 
 import json
+from unittest import mock
 
 import pytest
 
+from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import UnavailableError
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
@@ -44,7 +46,9 @@ async def test_catalog_is_not_confirmed_and_the_status_reports_it_without_a_writ
     assert [p.kind for p in nodes[0].coordinator.list_problems()] == ["metadata_outdated"]
 
 
-async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(nodes):
+async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(nodes, monkeypatch):
+    spy = mock.Mock(wraps=compute_unused_version)
+    monkeypatch.setattr("refbank.server.cluster.part_types.compute_unused_version", spy)
     node, other = nodes[:2]
     await publish_rows(node, 1)
     first_head = (await node.read_record(keys.HEADS + "p")).value
@@ -58,6 +62,8 @@ async def test_lost_numbers_are_skipped_if_both_catalogs_have_the_same_revision(
     assert len(node.archive.orphans) == 1
     next_version = json.loads((await other.read_record(keys.HEADS + "p")).value)["next_version"]
     assert (await publish_rows(other, 3)).version == next_version > 2
+    assert next_version == compute_unused_version(2, *spy.call_args.args[1:])
+    assert spy.call_args.args[0] == 2
 
 
 async def test_ledger_records_that_an_upload_was_no_orphan(nodes):

@@ -11,4 +11,6 @@ def test_a_transaction_holds_at_most_100_000_withdrawn_rows():
     assert len(select_withdrawals(withdrawals, is_with_contribution=False)) == 1
     merged = select_withdrawals(withdrawals, is_with_contribution=True)
     assert [len(item.row_indices) for item in merged] == [100_000] * 3
+    assert [index for item in merged for index in item.row_indices] == list(range(300_000))
+    assert len({item.withdrawal_id for item in merged}) == 3
     assert merged[0].withdrawal_id != withdrawals[0].withdrawal_id  # Its rows follow later.

@@ -97,10 +97,13 @@ FRAME_FAULTS = {
     ("fault", "faulty_count"),
     [
         ("obstructed", 9),
-        pytest.param(
-            "obstructed",
-            20,
-            marks=pytest.mark.xfail(strict=True, reason="so many count as a good variant"),
+        *(
+            pytest.param(
+                fault,
+                count,
+                marks=pytest.mark.xfail(strict=True, reason="so many count as a good variant"),
+            )
+            for fault, count in [("obstructed", 12), *((name, 20) for name in FRAME_FAULTS)]
         ),
         ("low_contrast", 1),
         ("low_contrast", 9),
@@ -115,7 +118,10 @@ def test_faulty_frames_set_no_limit(line, station, fault, faulty_count):
     for current in iterate_lifecycle(line, station):
         assert current.inspect_part(add_fault(line.export_bank())).outcome == "not_inspected"
         assert current.inspect_part(line.export_bank()).outcome == "pass"
-    assert calibration.outlier_indices[:faulty_count] == list(range(faulty_count))
+    with line.open_station("s2") as other:
+        good_indices = other.calibrate_threshold(parts[faulty_count:], 0.05).outlier_indices
+    expected = [*range(faulty_count), *(faulty_count + index for index in good_indices)]
+    assert calibration.outlier_indices == expected and len(good_indices) <= 1
     assert find_unlike_minority([*map(summarize_part, parts)]).sum() == faulty_count
 
 

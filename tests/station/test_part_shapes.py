@@ -64,3 +64,14 @@ def test_refusal_of_an_ambiguous_grid_names_a_conversion_that_works(line, statio
             other.calibrate_threshold(grids, 0.1)
         other.calibrate_threshold([grid.reshape(-1, 8) for grid in grids], 0.1)
         assert other.inspect_part(np.resize(line.export_bank(), (4, 32, 8))).outcome == "pass"
+        (defect := np.resize(line.export_bank(), (4, 32, 8)))[3, 31] += 1
+        assert other.inspect_part(defect).outcome == "fail"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="its shape is also that of a batch of 4 parts"
+)
+def test_a_wide_grid_calibrates_with_a_low_min_patch_count(line, station):
+    grids = [line.sample_patches(128).reshape(4, 32, 8) for _ in range(9)]
+    with line.open_station("s2", min_patch_count=20) as other:
+        assert other.calibrate_threshold(grids, 0.1).part_count == 9

@@ -4,17 +4,20 @@
 
 **How it showed.** A SIGTERM handler approved or withdrew a last part, closed the Station and exited.
 If the signal had interrupted an approval or `get_state`, the call returned, but nothing was stored. A
-handler's sync or withdrawal deadlocked within a sync, and its sync also within an approval or a local search.
+handler's sync or withdrawal deadlocked within a sync, and its sync also within an approval.
 
 **Cause.** The database's lock is reentrant and transactions nest, so the write joined the interrupted
 transaction, which `SystemExit` then rolled back. A sync waited for a lock of its own thread.
 
 **Fix.** These calls and `confirm_batch` raise `InvalidInputError` if their thread holds a lock that they
 need. Python has no public test of a lock's owner, so this uses `RLock._is_owned`, like `threading.Condition`.
-A sync or withdrawal is also refused within an inspection, even one on the cluster, where it could succeed.
 
 **Rejected.** Committing would store half of the interrupted approval. Refusing within every call would
 also refuse the approvals of a calibration's iterator, and those during a sync's requests, which are safe.
+
+**Failed attempt.** Within a local search, a handler's sync waits for its own searches' timeouts, since live
+searches pause them. Refusing it was worse: `inspect_part` turned the error into a verdict, so the
+handler never reached its exit, and the program kept running.
 
 **Limit.** By the code, a handler's calibration still deadlocks within another one. The manual allows
 only `close()` in a handler.

@@ -5,7 +5,6 @@ import pytest
 from refbank import errors
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
-from refbank.station.inspection.inspector import Inspector
 
 WRITES = {
     "approve": lambda station, _, patches: station.add_approved_patches(patches),
@@ -66,14 +65,3 @@ def test_an_approval_between_the_transactions_of_a_sync_is_stored(line, station)
     station.close()
     with line.open_station() as reopened:
         assert reopened.get_state().patch_count == 20
-
-
-@pytest.mark.parametrize("write", ["withdraw", "sync"])
-def test_a_call_that_would_wait_for_the_interrupted_search_is_refused(line, station, write):
-    batch_id = station.add_approved_patches(patches := line.sample_patches(20))
-
-    def handle_signal():
-        with pytest.raises(errors.InvalidInputError, match="signal handler"):
-            WRITES[write](station, batch_id, patches)
-
-    interrupt_call(lambda: station.inspect_part(patches), Inspector, "inspect_part", handle_signal)

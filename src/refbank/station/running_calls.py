@@ -11,16 +11,14 @@ from refbank.errors import InvalidInputError
 
 T = TypeVar("T")
 
-_REENTRANT_MESSAGE = (
-    "this call has interrupted another call of the Station, as in a signal handler, and has "
-    "stored nothing; repeat it after the handler has returned"
-)
-
 
 def check_not_reentrant(lock: threading.RLock) -> None:
     """Refuse a call that has interrupted one which holds `lock`."""
     if lock._is_owned():  # type: ignore[attr-defined]
-        raise InvalidInputError(_REENTRANT_MESSAGE)
+        raise InvalidInputError(
+            "this call has interrupted another call of the Station, as in a signal handler, and "
+            "has stored nothing; repeat it after the handler has returned"
+        )
 
 
 class _ThreadState(threading.local):
@@ -37,16 +35,9 @@ class RunningCalls:
         self._deferred: dict[int, Callable[[], None]] = {}  # by thread ID
         self._thread_state = _ThreadState()
 
-    def _is_tracked(self) -> bool:
-        return threading.get_ident() in self._thread_ids.copy().values()
-
     def _is_within_call(self) -> bool:
-        return self._is_tracked() or self._thread_state.call_lock.locked()
-
-    def check_not_tracked(self) -> None:
-        """Refuse a call that has interrupted one within `track_call`."""
-        if self._is_tracked():
-            raise InvalidInputError(_REENTRANT_MESSAGE)
+        is_tracked = threading.get_ident() in self._thread_ids.copy().values()
+        return is_tracked or self._thread_state.call_lock.locked()
 
     def _run_deferred_callback(self) -> None:
         if threading.get_ident() in self._deferred and not self._is_within_call():

@@ -176,11 +176,6 @@ class Station:
         self._check_open()
         self._components.database.check_not_reentrant()
 
-    def _check_can_sync(self) -> None:
-        self._check_writable()
-        check_not_reentrant(self._sync_lock)
-        self._calls.check_not_tracked()  # A background search waits for the live ones.
-
     @contextlib.contextmanager
     def _keep_open(self) -> Iterator[None]:
         with self._calls.track_call():
@@ -252,7 +247,8 @@ class Station:
         After NotRecordedError, repeat it.
         """
         components = self._components
-        self._check_can_sync()
+        self._check_writable()
+        check_not_reentrant(self._sync_lock)
         reason = create_message(RetractionRequest, reason=reason).reason
         with self._sync_lock:
             self._check_open()
@@ -275,7 +271,8 @@ class Station:
         for review is listed in `get_state().held_uploads`. Other errors are raised.
         """
         components = self._components
-        self._check_can_sync()  # A forked child may have inherited the lock while it was held.
+        self._check_writable()  # A forked child may have inherited the lock while it was held.
+        check_not_reentrant(self._sync_lock)
         with self._sync_lock:
             self._check_open()
             bank = components.get_sync_bank(validate_timeout(timeout_seconds))

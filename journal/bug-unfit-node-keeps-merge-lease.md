@@ -7,7 +7,9 @@
 | The preferred merger's link had 2 Mbit/s | It renewed the lease while it fetched the uploads | A node fetches the tail's and the head's blobs before it takes the lease. A node that has them takes it at its own turn |
 | As above, but the uploads arrived during its merge of a small one (a second tester) | A commit needs them too, so it fetched them under the lease | A node's first attempt at a version fails if such a fetch takes over 60 s, and longer than the merge so far. Later attempts have no timeout, so a group of slow nodes still publishes |
 | Two of five nodes had too little disk space for the draft | Each one's backoff elapsed during the other's failing merge, and its rank then won | Each failure moves a node behind all nodes with fewer failures, up to 10 |
-| A slow node already had all inputs (that tester, by reading) | It replicated its draft under the lease | Its first attempt fails after 180 s, and twice the merge's time. That applies only while the nodes that have not held the version's lease are a majority |
+| A slow node already had all inputs (that tester, by reading) | It replicated its draft under the lease | It gives up after 180 s, and twice the merge's time, once for a version |
+| As above, after a healthy merger was restarted (a tester of merging) | The first fix took every earlier lease holder for a slow one, and then set no timeout. It also counted stopped nodes as alternatives | A node records its timeout in the metadata store. A draft is given up only while the other writable nodes without such a record are a majority |
+| As above, with a base of over 256 MiB (the same tester) | A peer's one download worker for the part type was still reading from the slow node, so the successor could not replicate either | Each source has its own workers |
 | Its successor's draft has equal blobs (by reading) | A peer would wait for its running fetch from the slow node | A request that names another source starts a second fetch |
 | An `OSError` while fetching the inputs (that tester, by reading) | It got no backoff, and took the node's one merge start of each poll | It counts as a failed merge |
 
@@ -18,9 +20,13 @@ inputs publishes meanwhile.
 
 **Measured.** With 2 Mbit/s out of the preferred merger of three, six uploads were still unpublished when the
 run ended after 330 s. With the replication timeout, they were published after 221 s. One run each.
+With 3 Mbit/s, the restart and the large base were still unpublished after 760 s and 340 s with the first fix,
+and published after 236 s and 312 s with the second. One run each. The large base blocks only if another
+upload arrives meanwhile, since the slow node otherwise has its successor's base already.
 
 **Cost.** If all links are that slow, a group of three discards one draft for a version, and one of five
 two. A merger checks the tail's blobs every 5 s, and a timeout discards its draft.
+A node keeps idle download workers for each source of large blobs, for 10 minutes.
 One more check of the inputs' presence for each version. If every node fails, a retry waits
 2 s more for each node and failure.
 

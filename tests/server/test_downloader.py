@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
@@ -56,3 +57,28 @@ def test_cached_base_must_leave_free_space_but_a_stored_one_need_not(tmp_path, m
     assert list(tmp_path.iterdir()) == []
     download_blob(tmp_path, is_cache=False)
     assert (tmp_path / DIGEST).read_bytes() == CONTENT
+
+
+@pytest.mark.timeout(120)
+async def test_a_slow_source_does_not_delay_a_base_from_another_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(downloader, "_MAX_UPLOAD_BYTES", 0)
+    response, has_started = Mock(headers={SIZE_HEADER: "1"}), asyncio.Event()
+    transport = SimpleNamespace(
+        open_response=lambda *_, **__: contextlib.nullcontext(response),
+        create_headers=lambda _: {},
+        ca_certificate=None,
+    )
+
+    async def call_function(request):
+        if b"http://slow" in request:
+            has_started.set()
+            await asyncio.Event().wait()
+
+    worker = Mock(call_function=call_function, watch_progress=AsyncMock())
+    monkeypatch.setattr(downloader.WorkerPool, "_take_worker", AsyncMock(return_value=worker))
+    monkeypatch.setattr("refbank.server.workers.pool.IdlePriority", Mock())
+    client, arguments = downloader.Downloader(transport), ("/blob", tmp_path, DIGEST)
+    slow = asyncio.create_task(client.download_blob("http://slow", *arguments, is_cache=False))
+    await has_started.wait()
+    await client.download_blob("http://fast", *arguments, is_cache=False)
+    assert slow.cancel()

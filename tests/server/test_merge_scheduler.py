@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from refbank.errors import UnavailableError
-from refbank.server.admission.backlog import PendingWork
+from refbank.server.admission.backlog import Backlog, PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
 from refbank.server.merging import decisions, scheduler
@@ -93,6 +93,7 @@ async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatc
     assert healthy < first < second
 
 
+@pytest.mark.timeout(120)
 def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes, monkeypatch):
     node, is_replicating, offset_seconds = nodes[0], asyncio.Event(), 0.0
     call_peer, read_clock = node.call_peer, time.monotonic
@@ -114,36 +115,61 @@ def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes,
         node.archive.fetcher.fetch_blobs = AsyncMock()  # A thread could time out on the fast clock.
         merge = asyncio.create_task(merges._run_merge("p", work))
         await is_replicating.wait()
-        while offset_seconds < 900:
+        while offset_seconds < 780:  # With the test's timeout, that is 15 minutes.
             offset_seconds += 10
             await asyncio.sleep(0.001)
-        assert merge.done()
+        with pytest.raises(UnavailableError):
+            await merge
 
     asyncio.run(run_merge())
 
 
+async def publish_on_slow_link(node, monkeypatch, *, should_time_out):
+    """Unless `should_time_out`, the replication finishes after its timeout has been evaluated."""
+    monkeypatch.setattr(decisions, "_MIN_REPLICATION_TIMEOUT_SECONDS", 0.0)
+    may_finish = asyncio.Event()
+
+    async def call_peer_slowly(member, method, path, **options):
+        if path.endswith("/blobs"):
+            await may_finish.wait()
+        return await type(node).call_peer(node, member, method, path, **options)
+
+    def list_writable(members):
+        if not should_time_out:
+            may_finish.set()
+        return node.list_admitted(members)
+
+    node.call_peer, node.list_writable = call_peer_slowly, list_writable
+    if should_time_out:
+        with pytest.raises(UnavailableError, match="timeout"):
+            await node.publish_version()
+    else:
+        assert (await node.publish_version()).version == 1
+
+
 @pytest.mark.timeout(120)
-@pytest.mark.parametrize("earlier_attempt", [{"merger_ids": {"1"}}, {"failure_count": 1}])
-async def test_a_later_attempt_publishes_however_slow_the_links_are(
-    nodes, monkeypatch, earlier_attempt
-):
-    node, compute_timeout = nodes[0], decisions.compute_replication_timeout
-    monkeypatch.setattr(
-        decisions, "compute_replication_timeout", lambda *values: compute_timeout(*values) and 0.0
-    )
-    await node.submit_rows(1)
-    call_peer, may_finish = node.call_peer, asyncio.Event()
+@pytest.mark.parametrize("next_index", [0, 1])
+async def test_a_later_attempt_publishes_however_slow_the_links_are(nodes, monkeypatch, next_index):
+    await nodes[0].submit_rows(1)
+    await publish_on_slow_link(nodes[0], monkeypatch, should_time_out=True)
+    await publish_on_slow_link(nodes[next_index], monkeypatch, should_time_out=False)
 
-    async def call_peer_slowly(*arguments, **options):
-        await may_finish.wait()
-        return await call_peer(*arguments, **options)
 
-    node.call_peer, node._backlog.pending["p"] = call_peer_slowly, PendingWork(0)
-    with pytest.raises(UnavailableError, match="timeout"):
-        await node.publish_version()
-    may_finish.set()
-    node._backlog.pending["p"] = PendingWork(0, **earlier_attempt)
-    assert (await node.publish_version()).version == 1
+@pytest.mark.timeout(120)
+async def test_an_earlier_crash_or_failure_does_not_disable_the_timeout(nodes, monkeypatch):
+    await (node := nodes[0]).submit_rows(1)
+    await nodes[1].take_lease()
+    node.coordinator.poll_catalog, backlog = AsyncMock(), Backlog(node.coordinator, 1)
+    await backlog.poll_backlog()
+    node._backlog.pending, backlog.pending["p"].failure_count = backlog.pending, 1
+    await publish_on_slow_link(node, monkeypatch, should_time_out=True)
+
+
+@pytest.mark.timeout(120)
+async def test_a_draft_is_kept_if_every_live_majority_needs_the_slow_link(nodes, monkeypatch):
+    await nodes[0].submit_rows(1)
+    nodes[0]._backlog.pending["p"], nodes[2].is_admitted = PendingWork(0), False
+    await publish_on_slow_link(nodes[0], monkeypatch, should_time_out=False)
 
 
 @pytest.mark.timeout(60)

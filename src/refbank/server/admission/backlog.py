@@ -56,7 +56,6 @@ class PendingWork:
     retry_at: float = 0.0
     failure_count: int = 0  # of this node's merges
     has_interrupted_removals: bool = False  # as in the head
-    merger_ids: set[str] = field(default_factory=set)  # of the nodes that have held the lease
     lease: Record | None = None
     lease_changed_at: float = field(default_factory=time.monotonic)
 
@@ -111,7 +110,6 @@ class Backlog:
                 work.revision, work.changed_at = revision, now
             if work.lease != (lease := result.records.get(keys.LEASES + name)):
                 work.lease, work.lease_changed_at = lease, now
-                work.merger_ids.update(filter(None, [work.merger_id]))
             # A long tail is reread less often, so that the cost stays linear in its length.
             is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
             if work.tail_revision != revision and is_due:

@@ -128,7 +128,7 @@ class Archive:
         head_version: int,
         *,
         wait_for_all: bool,
-        timeout_seconds: float | None = None,
+        timeout: asyncio.Task[None] | None = None,
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
 
@@ -138,9 +138,7 @@ class Archive:
         """
         own_id = self._peers.member.node_id
         request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
-        return await self._store_on_majority(
-            request, wait_for_all=wait_for_all, timeout_seconds=timeout_seconds
-        )
+        return await self._store_on_majority(request, wait_for_all=wait_for_all, timeout=timeout)
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a majority has copies of `entries`, which must be committed to the tail."""
@@ -153,7 +151,11 @@ class Archive:
         await self._store_on_majority(request, wait_for_all=False)
 
     async def _store_on_majority(
-        self, request: StoreRequest, *, wait_for_all: bool, timeout_seconds: float | None = None
+        self,
+        request: StoreRequest,
+        *,
+        wait_for_all: bool,
+        timeout: asyncio.Task[None] | None = None,
     ) -> list[str]:
         own_id, group = self._peers.member.node_id, self.list_group()
         majority_count, reset_keys = compute_majority(len(group)), []
@@ -174,7 +176,7 @@ class Archive:
             store_on_member,
             lambda succeeded: len(succeeded) >= majority_count,
             group if wait_for_all else (),
-            timeout_seconds,
+            timeout,
         )
         return reset_keys[:majority_count]
 

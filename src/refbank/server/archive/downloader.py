@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import shutil
+from collections import defaultdict
 from pathlib import Path
 
 from refbank.banks.disk_space import InsufficientSpaceError
@@ -31,7 +32,9 @@ class Downloader:
     def __init__(self, transport: Transport) -> None:
         self.transport = transport
         # Deltas have their own workers, so that a publication does not wait for others' bases.
-        self._delta_workers, self._base_workers = WorkerPool(), WorkerPool()
+        # So has each source URL, so that it does not wait for a node with a slow link.
+        self._delta_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
+        self._base_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
         self._base_turn = asyncio.Lock()
 
     async def download_blob(
@@ -58,9 +61,9 @@ class Downloader:
                 raise UnavailableError(failure)
 
         if size <= _MAX_UPLOAD_BYTES:
-            return await download_in_worker(self._delta_workers)
+            return await download_in_worker(self._delta_workers[url])
         if not is_cache:
-            return await download_in_worker(self._base_workers)
+            return await download_in_worker(self._base_workers[url])
         # One at a time: the first bank is then ready sooner, and the free space is known.
         async with self._base_turn:
             free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free
@@ -69,8 +72,8 @@ class Downloader:
                     f"the disk has {free_bytes / 1e6:,.0f} MB free; blob {digest} needs "
                     f"{size / 1e6:,.0f} MB, and must leave {CACHE_RESERVE_BYTES / 1e6:,.0f} MB"
                 )
-            return await download_in_worker(self._base_workers)
+            return await download_in_worker(self._base_workers[url])
 
     async def stop_idle_workers(self, idle_seconds: float = 600.0) -> None:
-        for workers in self._delta_workers, self._base_workers:
+        for workers in [*self._delta_workers.values(), *self._base_workers.values()]:
             await workers.stop_idle_workers(idle_seconds)

@@ -21,12 +21,12 @@ async def call_until_enough(
     call: Callable[[Member], Awaitable[object]],
     is_enough: Callable[[list[Member]], bool],
     awaited_members: Collection[Member] = (),
-    timeout_seconds: float | None = None,
+    timeout: asyncio.Task[None] | None = None,
 ) -> None:
     """Return once `is_enough(succeeded members)`, or raise UnavailableError.
 
     Live `awaited_members` that can write then get as long again to finish. Other calls go on in
-    the background. `timeout_seconds` does not include the wait for `awaited_members`.
+    the background. The call fails if the task `timeout` finishes before enough members have.
     """
     succeeded: list[Member] = []
     failures: list[str] = []
@@ -41,14 +41,12 @@ async def call_until_enough(
     started_at = time.monotonic()
     tasks = {member: start_background_task(call_member(member), activity) for member in members}
     pending = set(tasks.values())
-    try:
-        async with asyncio.timeout(timeout_seconds):
-            while pending and not is_enough(succeeded):
-                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-    except TimeoutError:
-        failures.append(f"timeout after {timeout_seconds:.0f} s")
-    if not is_enough(succeeded):
-        raise UnavailableError(f"{activity} reached too few nodes ({'; '.join(failures)})")
+    while not is_enough(succeeded):
+        if not pending or (timeout and timeout.done()):
+            reasons = "; ".join([*failures, "timeout"] if pending else failures)
+            raise UnavailableError(f"{activity} reached too few nodes ({reasons})")
+        awaited = {*pending, timeout} if timeout else pending
+        pending -= (await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED))[0]
     if stragglers := [
         tasks[m] for m in awaited_members if (s := peers.get_state(m)) and s.can_write
     ]:

@@ -78,6 +78,11 @@ def format_priority_key(part_type: str, contribution_id: str) -> str:
     return f"{format_tail_prefix(part_type)}priorities/{contribution_id}"
 
 
+def format_replication_timeout_key(part_type: str, node_id: str) -> str:
+    """Return the key whose value is the last version that the node replicated too slowly."""
+    return f"{format_tail_prefix(part_type)}replication-timeouts/{node_id}"
+
+
 def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None) -> str:
     prefix = f"{format_entry_prefix(part_type)}withdrawal/"
     return prefix if contribution_id is None else f"{prefix}{contribution_id}/"

@@ -5,7 +5,7 @@ These are functions of state and time without I/O. Times are on the deciding nod
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 import msgspec
@@ -126,17 +126,20 @@ def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:
     return unmerged_row_count <= draft_row_count / 8
 
 
-def compute_replication_timeout(
-    merge_seconds: float, merger_count: int, group_size: int
-) -> float | None:
-    """Return how long a majority may take to fetch the draft before another node merges instead.
-
-    `merger_count` nodes, this one included, have held the version's lease. Unless the others are
-    a majority, every commit needs one of their links, so there is no timeout.
-    """
-    if not is_majority(group_size - merger_count, group_size):
-        return None
+def compute_replication_timeout(merge_seconds: float) -> float:
+    """Return how long a majority may take to fetch the draft before another node merges instead."""
     return max(_MIN_REPLICATION_TIMEOUT_SECONDS, 2 * merge_seconds)
+
+
+def should_discard_draft(
+    node_id: str, writable_ids: Set[str], timed_out_ids: Set[str], group_size: int
+) -> bool:
+    """After that timeout, return whether a majority may commit without a link known to be slow.
+
+    `timed_out_ids` have discarded a draft of this version, which each node does only once.
+    """
+    other_ids = writable_ids - timed_out_ids - {node_id}
+    return node_id not in timed_out_ids and is_majority(len(other_ids), group_size)
 
 
 def should_hold(progress: Progress, largest_station_seconds: float, now: float) -> bool:

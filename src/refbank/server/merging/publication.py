@@ -103,6 +103,7 @@ class Publication:
         self._next_resize_step: int | None = None
         self._target_capacity = self._part_type.capacity
         self._priorities: dict[str, int] = {}
+        self._timed_out_ids: set[str] = set()  # of the nodes that could not replicate this version
         self._duplicate_radius = 0.0  # the largest `residual_radius` of a duplicate upload
         self._unbounded_seconds = 0.0  # If positive, a round first ignores `_budget`.
         self._draft: Manifest | None = None  # the head's manifest until the first merge
@@ -135,6 +136,7 @@ class Publication:
                 keys.format_staged_prefix(self._name),
                 keys.format_priority_key(self._name, ""),
                 keys.format_radius_key(self._name, ""),
+                keys.format_replication_timeout_key(self._name, ""),
             ],
         )
         if not result.succeeded:
@@ -153,6 +155,12 @@ class Publication:
         first_version = max(decode_first_version(snapshot.records), part_type.first_version)
         self._version = self._head.next_version if self._head else first_version
         self._min_vector_id = self._select_min_vector_id()
+        prefix = keys.format_replication_timeout_key(self._name, "")
+        self._timed_out_ids = {
+            key.removeprefix(prefix)
+            for key, record in snapshot.records.items()
+            if key.startswith(prefix) and int(record.value) == self._version
+        }
         self._budget.limit = (self._head and self._head.retraction_budget) or INITIAL_BUDGET
         self._resize_step = self._next_resize_step = self._head.resize_step if self._head else None
         if not (self._head and self._head.deferred_retraction_count):
@@ -580,19 +588,38 @@ class Publication:
         await archive.collector.protect_blobs(draft.list_blobs(), self._head_version)
         return draft
 
+    async def _wait_for_replication_timeout(self, merge_seconds: float) -> None:
+        """Return once the other nodes should merge the version instead."""
+        peers = self._archive.coordinator.peers
+        await asyncio.sleep(decisions.compute_replication_timeout(merge_seconds))
+        while True:
+            group = self._archive.list_group()
+            writable_ids = {member.node_id for member in peers.list_writable(group)}
+            if decisions.should_discard_draft(
+                peers.member.node_id, writable_ids, self._timed_out_ids, len(group)
+            ):
+                return
+            await asyncio.sleep(decisions.LEASE_SECONDS)
+
     async def _distribute_draft(self, draft: Manifest, merge_seconds: float) -> list[str]:
         """Return the result of `Archive.replicate_blobs`."""
         self.merge_progress = create_progress("replicating")
         digests = [*draft.list_blobs(), *self._merged.list_blobs()]
-        work, timeout_seconds = self._backlog.pending.get(self._name), None
-        if work and not work.failure_count:  # Otherwise the other nodes have had their turn.
-            merger_ids = work.merger_ids | {self._archive.coordinator.peers.member.node_id}
-            timeout_seconds = decisions.compute_replication_timeout(
-                merge_seconds, len(merger_ids), len(self._archive.list_group())
+        timeout = asyncio.create_task(self._wait_for_replication_timeout(merge_seconds))
+        try:
+            reset_keys = await self._archive.replicate_blobs(
+                digests, self._head_version, wait_for_all=True, timeout=timeout
             )
-        reset_keys = await self._archive.replicate_blobs(
-            digests, self._head_version, wait_for_all=True, timeout_seconds=timeout_seconds
-        )
+        except UnavailableError:
+            if timeout.done():
+                node_id = self._archive.coordinator.peers.member.node_id
+                key = keys.format_replication_timeout_key(self._name, node_id)
+                await self._archive.coordinator.transact(
+                    conditions=self._lease.condition, puts={key: b"%d" % self._version}
+                )
+            raise
+        finally:
+            timeout.cancel()
         self._log_step("replicated a draft")
         trigger_failpoint("publish-after-replication")
         self.merge_progress = create_progress("loading")

@@ -20,7 +20,7 @@ inputs publishes meanwhile.
 
 **Measured.** With 2 Mbit/s out of the preferred merger of three, six uploads were still unpublished when the
 run ended after 330 s. With the replication timeout, they were published after 221 s. One run each.
-With 3 Mbit/s, the restart and the large base were still unpublished after 760 s and 340 s with the first fix,
+With 3 Mbit/s, the restart and the large base were still unpublished after 928 s and 540 s with the first fix,
 and published after 236 s and 312 s with the second. One run each. The large base blocks only if another
 upload arrives meanwhile, since the slow node otherwise has its successor's base already.
 

@@ -18,7 +18,7 @@ upload that was in flight when the cluster was lost awaits a review, and so do t
 ones: the station cannot tell it from a rejected one.
 
 **What remains.** A recovery keeps the cluster's ID, so an unanswered upload whose rejection a recovery
-has lost is only screened again. So is that of a station before 0.5.0.
+has lost is only screened again. So is that of a station before 0.5.0. Both have expected failures.
 
 **Test.** `test_a_rejected_upload_is_held_again_after_a_restore` in `tests/station/test_restores.py`.
 The lost response has

@@ -8,21 +8,22 @@ a new one of that name, the old stations resent the deleted rows to it.
 **Cause.** Without the tombstone, the name's first ID is issued again.
 
 **Fix.** A station that has met the deletion, while it ran or when it opened, records its last head.
-It then neither opens nor syncs on that ID, unless the ledger starts at or below that head, as after
+It then neither opens, syncs nor judges on that ID, unless the ledger starts at or below that head, as after
 restoring a backup from before the deletion. `restore --old-data-directory` keeps a surviving disk's
 tombstones, so that the new part type gets another ID.
 
 **What remains.** If the station has not met the deletion and no old disk is passed, all inputs equal
 those of a run without it. There, the manual tells the operator to create the lost part type again, and
 the stations must resend, so no fix exists. A station that never adopted a version records nothing
-either, and one that stays open throughout refuses only its syncs, not its verdicts.
+either (expected failure `test_a_station_that_adopted_no_version_resends_no_deleted_rows`).
 
 **Alternatives.** A random ID for each new part type would stop those resends in both runs, until
 every station is opened with `adopt_cluster_id`.
 
 **Cost.** One small file, and two reads for each sync of a station whose deletion was undone.
 
-**Tests.** `test_a_lost_deletion_with_a_surviving_copy_prevents_resends` in
+**Tests.** `test_a_lost_deletion_with_a_surviving_copy_prevents_resends` and
+`test_an_open_station_gives_no_verdict_after_a_lost_deletion` in
 tests/station/test_restores.py, and the expected failure
 `test_a_station_of_a_part_type_deleted_after_the_backup_resends_nothing` in
 tests/cli/test_backup_commands.py.

@@ -237,7 +237,9 @@ OPERATIONS = {
         list[Approval],
     ),
     "list_station_reviews": Operation(
-        "List a station's held and rejected uploads, from a quorum.", reviews.StationReviews
+        "List a station's held and rejected uploads, from a quorum.",
+        reviews.StationReviews,
+        query=reviews.StationReviewQuery,
     ),
     "record_withdrawn_approval": Operation(
         "Add an approval to list_station_reviews, so that an older disk does not send it.",

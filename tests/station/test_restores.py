@@ -288,6 +288,198 @@ def test_a_lost_deletion_with_a_surviving_copy_prevents_resends(
         assert clusters.sync_station(patches=line.sample_patches(1, offset=3))
 
 
+@pytest.mark.parametrize("is_resent_first", [False, True])
+def test_a_lost_withdrawal_applies_to_a_resend_under_another_id(
+    clientless_line, clusters, is_resent_first
+):
+    line = clientless_line
+    first, second, healthy = (line.sample_patches(1, offset) for offset in (4, 8, -4))
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        batch_ids = [station.add_approved_patches(rows) for rows in (first, second, healthy)]
+        (receipt,) = line.sync_station(station)
+        station.withdraw_batch(batch_ids[0], reason="a defect")
+    vector_id = int(line.client.score_patches(line.part_type, second).vector_ids[0])
+    rows = line.client.find_approval(line.part_type, vector_id)
+    line.client.withdraw_rows(
+        line.part_type, rows.contributions, reason="a defect", approval=rows.approval
+    )
+    version = line.client.wait_until_retracted(line.part_type, receipt.contribution_id, 300)
+    query = RemovalQuery(after_version=0, max_version=version)
+    signed = line.client.get_signed_removals(line.part_type, query).signed
+
+    clusters.restore_backup("backup")
+    if not is_resent_first:
+        line.client.check_signed_removals(line.part_type, signed)
+    (resent,) = clusters.sync_station()
+    assert resent.contribution_id != receipt.contribution_id
+    if is_resent_first:
+        line.client.check_signed_removals(line.part_type, signed)
+        clusters.sync_station()
+        line.client.wait_until_retracted(line.part_type, resent.contribution_id, 300)
+    assert line.compute_distances(np.concatenate([first, second])).min() > 2
+    assert line.compute_distances(healthy) == 0
+
+
+def take_snapshot(cluster, snapshot_directory):
+    cluster.stop_node(0)
+    subprocess.run(["cp", "-a", cluster.get_data_directory(0), snapshot_directory], check=True)
+    cluster.start_node(0)
+    cluster.wait_until_ready()
+
+
+def recover_snapshot(cluster, snapshot_directory):
+    cluster.stop_node(0)
+    shutil.rmtree(cluster.get_data_directory(0))
+    snapshot_directory.rename(cluster.get_data_directory(0))
+    arguments = ["cluster", "recover", "--config", cluster.get_config_path(0), "--yes"]
+    subprocess.run([sys.executable, "-m", "refbank", *arguments], check=True)
+    cluster.start_node(0)
+    cluster.wait_until_ready()
+
+
+def create_part_type_after_backup(line, clusters):
+    clusters.run_command("backup", "backup")
+    line.part_type += "-later"
+    line.create_part_type()
+
+
+def test_an_old_disk_keeps_the_removals_of_a_part_type_newer_than_the_backup(
+    clientless_line, clusters
+):
+    create_part_type_after_backup(line := clientless_line, clusters)
+    healthy, defect = line.sample_patches(5), line.sample_patches(1, offset=3)
+    clusters.sync_station("s1", healthy)
+    line.retract_contribution(*clusters.sync_station("s2", defect))
+    clusters.restore_backup("backup", has_old_disk=True)
+    line.create_part_type()
+    for station_id in ("s1", "s2"):
+        clusters.sync_station(station_id)
+    assert line.compute_distances(healthy).max() == 0
+    assert line.compute_distances(defect).min() > 2
+
+
+def test_an_open_station_gives_no_verdict_after_a_lost_deletion(clientless_line, tmp_path):
+    def run_command(*arguments):
+        options = [tmp_path / "backup", "--config", cluster.client_config_path]
+        subprocess.run([sys.executable, "-m", "refbank", *arguments, *options], check=True)
+
+    def is_refused():
+        verdict = station.inspect_part(line.sample_patches(20))
+        assert verdict.outcome == "not_inspected"
+        return "new state_directory" in verdict.reason
+
+    line = clientless_line
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        line.client = cluster.create_client()
+        run_command("backup")
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(2000))
+        with line.open_station(client=cluster.create_client()) as station:
+            station.wait_until_ready()
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            station.sync_contributions()
+            line.client.delete_part_type(line.part_type)
+            with pytest.raises(errors.NotFoundError):
+                station.sync_contributions()
+            reinstall_storage_nodes(cluster, [0])
+            cluster.start_node(0)
+            cluster.wait_until_ready([0])
+            run_command("restore", "--keep-credentials")
+            line.client = cluster.create_client()
+            line.create_part_type()
+            line.publish_vectors(line.sample_patches(2000))
+            line.wait_until(is_refused)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the deleted rows are resent"),
+    reason="a station without a signed head records no deletion",
+)
+def test_a_station_that_adopted_no_version_resends_no_deleted_rows(
+    clientless_line, clusters, monkeypatch
+):
+    create_part_type_after_backup(line := clientless_line, clusters)
+    empty_head = line.client.get_signed_head(line.part_type)
+    with (
+        monkeypatch.context() as patch
+    ):  # The station closes before it learns of the first version.
+        patch.setattr(Client, "get_signed_head", lambda *_, **__: empty_head)
+        clusters.sync_station(patches=line.sample_patches(5), scoring="cluster")
+    line.client.delete_part_type(line.part_type)
+    with pytest.raises(errors.NotFoundError):
+        clusters.open_station()
+    clusters.restore_backup("backup")
+    line.create_part_type()
+    with contextlib.suppress(errors.NotFoundError):
+        assert not clusters.sync_station(), "the deleted rows are resent"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is acknowledged"),
+    reason="releases before 0.5.0 do not mark the resend of a held upload",
+)
+def test_an_unmarked_resend_of_a_rejected_upload_is_refused_after_a_restore(
+    clientless_line, clusters
+):
+    def submit_defect():
+        with contextlib.suppress(errors.ReviewError):
+            return line.client.submit_contribution(
+                line.part_type, defect, station_id="s1", sequence=1
+            )
+
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    clusters.run_command("backup", "backup")
+    line.retract_contribution(import_vectors(line, defect))
+    submit_defect()
+    (held,) = line.client.list_held_contributions(line.part_type)
+    line.client.reject_contribution(line.part_type, held.contribution_id)
+    clusters.restore_backup("backup")
+    assert submit_defect() is None, "the rejected upload is acknowledged"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is acknowledged"),
+    reason="a station does not mark an unanswered upload after a recovery",
+)
+def test_an_unanswered_rejected_upload_is_refused_after_a_recovery(
+    clientless_line, tmp_path, monkeypatch
+):
+    def submit_without_response(*arguments, **options):
+        with contextlib.suppress(errors.HeldForReviewError):
+            submit_contribution(*arguments, **options)
+        raise errors.UnavailableError("the response was lost")
+
+    line, submit_contribution = clientless_line, Client.submit_contribution
+    defect = line.sample_patches(1, offset=3)
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(2000))
+        take_snapshot(cluster, tmp_path / "snapshot")
+        line.retract_contribution(import_vectors(line, defect))
+        with monkeypatch.context() as patch, line.open_station() as station:
+            patch.setattr(Client, "submit_contribution", submit_without_response)
+            station.add_approved_patches(defect)
+            assert station.sync_contributions() == []
+        (held,) = line.client.list_held_contributions(line.part_type)
+        line.client.reject_contribution(line.part_type, held.contribution_id)
+        recover_snapshot(cluster, tmp_path / "snapshot")
+        with line.open_station() as station:
+            receipts = []
+            line.wait_until(
+                lambda: (
+                    receipts.extend(station.sync_contributions())
+                    or receipts
+                    or station.get_state().held_uploads
+                )
+            )
+        assert not receipts, "the rejected upload is acknowledged"
+
+
 def test_a_plant_node_repeats_a_lost_retraction(clientless_line, tmp_path):
     def run_command(*arguments):
         options = [tmp_path / "backup", "--config", cluster.client_config_path]

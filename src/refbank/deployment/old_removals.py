@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import logging
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -41,6 +43,20 @@ def _read_published_removals(directory: Path, head: Head | None, after_version: 
     return removals
 
 
+def _replace_parts(items: Sequence[Entry]) -> list[Entry]:
+    """Replace each part of a split removal with its request, unless `items` has that too."""
+    requested_rows = defaultdict[str, set[int]](set)
+    for item in items:
+        if isinstance(item, Withdrawal) and not item.is_partial:
+            requested_rows[item.contribution_id].update(item.row_indices)
+    return [
+        item.get_requested_removal() if isinstance(item, Withdrawal) else item
+        for item in items
+        if not (isinstance(item, Withdrawal) and item.is_partial)
+        or not requested_rows[item.contribution_id].issuperset(item.row_indices)
+    ]
+
+
 def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> BackupEntry:
     name, part_type_id = entry.part_type.name, entry.part_type.part_type_id
     if name not in catalog.part_types or catalog.part_types[name].part_type_id != part_type_id:
@@ -52,6 +68,7 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
         items += EntryCopies(directory).list_entries()
     if update := catalog.create_update((0, 0)):
         items += decode_unmatched_retractions(update.records, name)
+    items = _replace_parts(items)
     removals = PendingRemovals(
         retractions=tuple(dict.fromkeys(i for i in items if isinstance(i, Retraction))),
         withdrawals=tuple(dict.fromkeys(i for i in items if isinstance(i, Withdrawal))),
@@ -59,8 +76,7 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
     return replace(entry, pending_removals=removals)
 
 
-def add_old_removals(index: BackupIndex, data_directory: Path) -> BackupIndex:
-    """Return `index` with the directory's removals, and its tombstones of other part types."""
+def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
     catalog = Catalog(data_directory / CATALOG_FILE_NAME, ())
     if not catalog.has_members_record:
         raise InvalidInputError(
@@ -72,10 +88,42 @@ def add_old_removals(index: BackupIndex, data_directory: Path) -> BackupIndex:
             f"{data_directory} belongs to cluster_id={catalog.identity.cluster_id}, which is "
             "neither the backup's cluster nor restored from it"
         )
+    return catalog
+
+
+def add_old_removals(
+    index: BackupIndex, data_directories: Sequence[Path], skipped_names: Collection[str]
+) -> BackupIndex:
+    """Return `index` with the directories' removals, and their tombstones of other part types.
+
+    A part type that is newer than the backup and has removals gets an entry without a version.
+    """
+    catalogs = {path: _read_catalog(index, path) for path in data_directories}
+    tombstones = {key: item for c in catalogs.values() for key, item in c.tombstones.items()}
+    tombstones |= {item.part_type_id: item for item in index.tombstones}
     restored_ids = {entry.part_type.part_type_id for entry in index.entries}
-    tombstones = catalog.tombstones | {item.part_type_id: item for item in index.tombstones}
+    entries = {entry.part_type.name: entry for entry in index.entries}
+    for catalog in catalogs.values():
+        for name, part_type in catalog.part_types.items():
+            if part_type.part_type_id not in tombstones and name not in skipped_names:
+                entries.setdefault(name, BackupEntry(part_type=part_type, version=0, digest=None))
+    for path, catalog in catalogs.items():
+        entries = {name: _add_removals(entry, catalog, path) for name, entry in entries.items()}
+    for name, entry in entries.items() if catalogs else ():
+        subdirectory = Path(PART_TYPES_DIRECTORY_NAME, entry.part_type.part_type_id)
+        if not any((path / subdirectory).is_dir() for path in catalogs):
+            logger.warning(
+                "no --old-data-directory has the ledger of part_type=%r; pass one of its storage "
+                "group, or repeat its removals",
+                name,
+            )
     return replace(
         index,
-        entries=tuple(_add_removals(entry, catalog, data_directory) for entry in index.entries),
+        entries=tuple(
+            entry
+            for entry in entries.values()
+            if entry.part_type.part_type_id in restored_ids
+            or entry.pending_removals != PendingRemovals()
+        ),
         tombstones=tuple(item for key, item in tombstones.items() if key not in restored_ids),
     )

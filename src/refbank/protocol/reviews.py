@@ -74,6 +74,11 @@ class StationReviews(msgspec.Struct, frozen=True, kw_only=True):
     max_reserved_sequence: int = 0  # by those uploads, or by a cancellation
     withdrawn_approvals: list[Approval] = []  # the newest that it has recorded, uploaded or not
     unmatched_retraction_ids: list[str] = []  # the contribution IDs of the whole part type
+    lost_withdrawals: list[Withdrawal] = []  # from the upload with the query's `lost_digest`
+
+
+class StationReviewQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    lost_digest: str | None = None  # of an upload that a restore or a recovery has lost
 
 
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -8,10 +8,12 @@ from __future__ import annotations
 import contextlib
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.heads import HeadStatement
-from refbank.protocol.identity import classify_cluster
+from refbank.protocol.identity import classify_cluster, get_cluster_id
 from refbank.station.state_files import read_state_file, write_state_file
 
 
@@ -21,6 +23,7 @@ class DeletionRecord:
     def __init__(self, directory: Path, client: Client) -> None:
         self._path, self._client = directory / "deleted-head", client
         self._head = read_state_file(self._path, HeadStatement)
+        self._replacing_cluster_id = ""  # where the name belongs to another part type
 
     def record_deletion(self, head: HeadStatement) -> None:
         """`head` is the last one that the station adopted. Only a name's first ID can recur."""
@@ -29,17 +32,38 @@ class DeletionRecord:
             with contextlib.suppress(OSError):
                 write_state_file(self._path, head)
 
+    @property
+    def needs_check(self) -> bool:
+        """Whether the client reaches a restored cluster that `check_part_type` has not accepted."""
+        head, cluster = self._head, self._client.get_cluster_identity()
+        return bool(head and cluster and classify_cluster(head.cluster, cluster) == "descendant")
+
+    def refuse_replacement(self) -> None:
+        """Like `check_part_type`, from its last result. No I/O."""
+        if self._head is None:
+            return
+        name = self._head.part_type.name
+        if self._replacing_cluster_id == get_cluster_id(self._client.get_cluster_identity()):
+            raise NotFoundError(
+                f"part_type={name!r} was deleted before a restore, and the name now belongs to "
+                "another part type. A Station that is meant to use it needs a new state_directory"
+            )
+        if self.needs_check:
+            raise UnavailableError(
+                f"part_type={name!r} was deleted, and the station has not yet checked whether the "
+                "restore has loaded its history"
+            )
+
     def check_part_type(self, timeout_seconds: float) -> None:
         """Raise NotFoundError after a deletion, unless a restore has loaded the deleted history."""
         head, cluster = self._head, self._client.get_cluster_identity()
         if head is None or cluster is None or classify_cluster(head.cluster, cluster) == "foreign":
             return
-        name = head.part_type.name
+        name, is_replaced = head.part_type.name, True
         with contextlib.suppress(NotFoundError):  # It has no version yet.
             oldest = self._client.list_contributions(name, limit=1, timeout_seconds=timeout_seconds)
-            if any(record.version and record.version <= head.version for record in oldest):
-                return
-        raise NotFoundError(
-            f"part_type={name!r} was deleted before a restore, and the name now belongs to another "
-            "part type. A Station that is meant to use it needs a new state_directory"
-        )
+            is_replaced = not any(item.version and item.version <= head.version for item in oldest)
+        self._replacing_cluster_id = cluster.cluster_id if is_replaced else ""
+        if not is_replaced:  # Stored, so that no later outage prevents verdicts.
+            self.record_deletion(replace(head, cluster=cluster))
+        self.refuse_replacement()

@@ -69,7 +69,7 @@ class HeadTracker:
         deletion: DeletionRecord,
     ) -> None:
         self._client, self._part_type = client, part_type
-        self._binding, self._deletion = binding, deletion
+        self._binding, self.deletion = binding, deletion
         self.retractions = RetractionLog(directory, client, part_type, station_id)
         self._removals = RemovalLog(directory / REMOVALS_DIRECTORY_NAME)
         self._can_check_removals = True
@@ -198,6 +198,9 @@ class HeadTracker:
             version, previous_digest = self._adopted
             try:
                 self._record_head(version, previous_digest, timeout_seconds)
+                if self.deletion.needs_check:
+                    with contextlib.suppress(NotFoundError):  # Verdicts and syncs report it.
+                        self.deletion.check_part_type(timeout_seconds)
                 try:
                     self._check_heads(timeout_seconds)
                 except NotFoundError:  # The part type is deleted, or the node is of release 0.3.0.
@@ -213,7 +216,7 @@ class HeadTracker:
     def _record_deletion(self) -> None:
         for head in map(read_statement, self._heads[-1:]):
             if get_cluster_id(head.cluster) == get_cluster_id(self._binding.identity):
-                self._deletion.record_deletion(head)
+                self.deletion.record_deletion(head)
 
     def _present_removals(self, timeout_seconds: float) -> None:
         try:

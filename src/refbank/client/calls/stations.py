@@ -52,13 +52,21 @@ class StationCalls(LedgerCalls):
         )
 
     async def list_station_reviews(
-        self, part_type: str, station_id: str, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        station_id: str,
+        *,
+        lost_digest: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> StationReviews:
         """Return the station's held and rejected uploads, from a quorum."""
         path = format_path(
             part_type, "stations", validate_name(station_id, "station_id"), "reviews"
         )
-        return await self._request_ledger(part_type, "GET", path, StationReviews, timeout_seconds)
+        query = {"lost_digest": lost_digest} if lost_digest else {}
+        return await self._request_ledger(
+            part_type, "GET", path, StationReviews, timeout_seconds, query=query
+        )
 
     async def cancel_sequence(
         self, part_type: str, station_id: str, sequence: int, *, timeout_seconds: float = TIMEOUT

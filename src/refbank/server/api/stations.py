@@ -16,6 +16,7 @@ from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.origins import Approval
+from refbank.protocol.reviews import StationReviewQuery
 from refbank.protocol.stations import MAX_REPORT_BYTES, ReceivedReport, StationReport
 from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
@@ -125,7 +126,8 @@ class StationApi:
     async def list_station_reviews(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)
         _authorize_station(request, station_id := _get_station_id(request))
-        return create_json_response(await uploads.list_reviews(station_id))
+        query = parse_parameters(request.query, StationReviewQuery)
+        return create_json_response(await uploads.list_reviews(station_id, query.lost_digest))
 
     async def cancel_sequence(self, request: web.Request) -> web.Response:
         _authorize_station(request, station_id := _get_station_id(request))

@@ -12,7 +12,8 @@ from refbank.banks.contributions import read_contribution
 from refbank.banks.export import read_vectors
 from refbank.banks.origins import read_origins
 from refbank.errors import NotFoundError
-from refbank.protocol.ledger import Contribution, ContributionRecord
+from refbank.protocol.ledger import Contribution, ContributionRecord, compute_contribution_id
+from refbank.protocol.limits import validate_digest
 from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import ReviewedUpload, StationReviews
 from refbank.server.archive.archive import Archive
@@ -37,13 +38,16 @@ class StationUploads:
     def _format_reservation_prefix(self, station_id: str) -> str:
         return keys.format_reservation_key(self._name, station_id, 0).removesuffix("0")
 
-    async def list_reviews(self, station_id: str) -> StationReviews:
+    async def list_reviews(self, station_id: str, lost_digest: str | None = None) -> StationReviews:
         """Each held or rejected upload reserves its sequence, so the reservations list them."""
         name, prefix = self._name, self._format_reservation_prefix(station_id)
         approvals_prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
-        result = await self._coordinator.transact(
-            reads=[prefix, approvals_prefix, keys.format_unmatched_key(name, "")]
-        )
+        reads, lost_id = [prefix, approvals_prefix, keys.format_unmatched_key(name, "")], ""
+        if lost_digest is not None:
+            validate_digest(lost_digest, "lost_digest")
+            lost_id = compute_contribution_id(name, station_id, lost_digest)
+            reads.append(keys.format_deferred_withdrawals_key(name, lost_id))
+        result = await self._coordinator.transact(reads=reads)
         reservations = {
             int(key.removeprefix(prefix)): record.value
             for key, record in result.records.items()
@@ -59,6 +63,9 @@ class StationUploads:
             max_reserved_sequence=max(reservations, default=0),
             withdrawn_approvals=decode_withdrawn_approvals(result.records, approvals_prefix),
             unmatched_retraction_ids=[item.contribution_id for item in unmatched],
+            lost_withdrawals=held_uploads.decode_deferred_withdrawals(
+                result.records, name, lost_id
+            ),
         )
 
     async def _read_reviews(self, contribution_ids: list[str]) -> list[ReviewedUpload]:

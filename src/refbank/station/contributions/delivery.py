@@ -80,11 +80,14 @@ class Delivery:
         records = self._bank.list_changes(self._station_id, self._head_version)
         self._add_to_ledger(reviews, records, False)
 
-    def _read_reviews(self) -> StationReviews:
+    def _read_reviews(self, lost_digest: str | None = None) -> StationReviews:
         bank = self._bank
         try:
             return bank.client.list_station_reviews(
-                bank.part_type, self._station_id, timeout_seconds=bank.timeout_seconds
+                bank.part_type,
+                self._station_id,
+                lost_digest=lost_digest,
+                timeout_seconds=bank.timeout_seconds,
             )
         except NotFoundError:  # from a node of a release up to 0.4.0
             return StationReviews()
@@ -103,6 +106,9 @@ class Delivery:
     def reconcile_ledger(self, reader: LedgerReader, head: Manifest | None) -> None:
         """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
         self.read_ledger(reader, head, starts_sync=True)
+        for entry in self._outbox.list_entries():
+            for digest in entry.superset_digests if entry.was_acknowledged else ():
+                self._adopt_lost_withdrawals(digest)
         self._apply_removals()
         for listed_entry in self._outbox.list_entries():
             if listed_entry.digest not in self.ledger:
@@ -111,6 +117,11 @@ class Delivery:
                     self._poll_entry(entry)
                 elif entry.receipt is not None and not entry.is_retracted:
                     self._prepare_resend(entry)
+
+    def _adopt_lost_withdrawals(self, digest: str) -> None:
+        """The cluster applies them only to a resend with all rows of the lost upload."""
+        if withdrawals := self._read_reviews(digest).lost_withdrawals:
+            self.withdrawals.adopt_withdrawals({digest: withdrawals})
 
     def _apply_removals(self) -> None:
         """Removals from the ledger come first, since they do not depend on scoring."""
@@ -320,6 +331,9 @@ class Delivery:
         if self._has_unmatched_retraction(entry):
             self._retractions.quarantine_entries([entry])
         elif not self._settle_entry(entry):
+            if entry.was_acknowledged:
+                self._adopt_lost_withdrawals(entry.digest)
+                entry = self._outbox.read_entry(entry.entry_id)
             replacement = self._outbox.replace_entry(
                 entry,
                 read_row_origins(self._reference_set, self._outbox, entry),

@@ -244,9 +244,11 @@ class BatchWithdrawals:
             msgspec.json.encode(item),
         )
 
-    def adopt_withdrawals(self) -> None:
+    def adopt_withdrawals(self, *lost: Mapping[str, Iterable[Withdrawal]]) -> None:
         """Record the batches and rows that the cluster withdraws, or did before a restore."""
-        withdrawals = _merge_withdrawals(self._log.withdrawals, self._ledger.list_withdrawals())
+        withdrawals = _merge_withdrawals(
+            self._log.withdrawals, self._ledger.list_withdrawals(), *lost
+        )
         entries: dict[str, list[OutboxEntry]] = {digest: [] for digest in withdrawals}
         for entry in self._outbox.list_entries() if withdrawals else ():
             entries.get(entry.digest, []).append(entry)

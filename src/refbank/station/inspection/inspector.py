@@ -185,6 +185,7 @@ class Inspector:
                 if age_seconds is None or age_seconds > max_seconds:
                     wait_seconds = (options.timeout_seconds or 0.0) / 2
                     bank.client.wait_for_confirmation(bank.part_type, wait_seconds)
+        self.heads.deletion.refuse_replacement()
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",

@@ -338,6 +338,37 @@ def recover_snapshot(cluster, snapshot_directory):
     cluster.wait_until_ready()
 
 
+def test_an_idle_station_passes_no_retracted_defect_after_a_recovery(
+    clientless_line, tmp_path, monkeypatch
+):
+    def refuse_check(*_, **__):
+        raise errors.UnavailableError("no quorum")
+
+    line, verdicts = clientless_line, []
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(2000))
+        part = line.export_bank()[:20]
+        part[0, :2] += 0.5 + (part[0, :2] < 0.7)
+        receipt = import_vectors(line, part[:1])
+        take_snapshot(cluster, tmp_path / "snapshot")
+        with line.open_station(client=cluster.create_client()) as station:
+            station.wait_until_ready()
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+            line.retract_contribution(receipt)
+            line.wait_until(lambda: list(line.directory.glob("s1/signed-removals-1/state")))
+            monkeypatch.setattr(Client, "check_signed_head", refuse_check)
+            recover_snapshot(cluster, tmp_path / "snapshot")
+            with contextlib.suppress(errors.UnavailableError):
+                station._components._heads.check_history(30)
+            line.wait_until(
+                lambda: verdicts.append(station.inspect_part(part)) or verdicts[-1].version
+            )
+    assert verdicts[-1].outcome != "pass"
+
+
 def create_part_type_after_backup(line, clusters):
     clusters.run_command("backup", "backup")
     line.part_type += "-later"

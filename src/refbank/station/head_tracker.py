@@ -84,6 +84,7 @@ class HeadTracker:
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._removal_version = 0.0  # the first with the removals that a restore had lost
         self._needs_check = self._is_requested = True
+        self._is_head_served = False  # The last request got the newest stored head, or a later one.
         self._checked_at, self._is_stopping = time.monotonic(), False
         self._thread = threading.Thread(target=self._run_loop, name="refbank-heads", daemon=True)
 
@@ -140,11 +141,22 @@ class HeadTracker:
         )
         return is_unchecked or (self._removals.needs_check and self._can_check_removals)
 
-    def describe_divergence(self, version: int, digest: str) -> str | None:
+    def _get_unserved_removal_version(self) -> int:
+        """An idle station's floor is below its stored head, so a recovery can go unnoticed."""
+        heads = [] if self._is_head_served else self._heads[-1:]
+        cluster_id = get_cluster_id(self._binding.identity)
+        for head in map(read_statement, heads):
+            if get_cluster_id(head.cluster) == cluster_id:
+                return head.retracted_version or 0
+        return 0
+
+    def describe_divergence(self, version: int, digest: str, is_local: bool = True) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
         if self._awaits_removals() or version < max(
-            self._removal_version, self._removals.removal_version
+            self._removal_version,
+            self._removals.removal_version,
+            0 if is_local else self._get_unserved_removal_version(),
         ):
             return (
                 f"after a restore or a recovery, version={version} may hold retracted rows; "
@@ -249,10 +261,17 @@ class HeadTracker:
     def _record_head(
         self, version: int, previous_digest: str | None, timeout_seconds: float
     ) -> None:
-        head = self._fetch_head(version, timeout_seconds)
+        try:
+            head = self._fetch_head(version, timeout_seconds)
+        except RefbankError:
+            self._is_head_served = False
+            raise
+        self._is_head_served = not self._heads or bool(
+            head and not is_behind(head, self._heads[-1])
+        )
         if self._client.get_cluster_identity() != self._binding.identity:
             self._binding.check_cluster(timeout_seconds)
-        if self._heads and (head is None or is_behind(head, self._heads[-1])):
+        if not self._is_head_served:
             self._needs_check = True
         statement = read_statement(head) if head else None
         if statement is None or statement.version != version:

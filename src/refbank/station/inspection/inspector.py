@@ -206,7 +206,7 @@ class Inspector:
             verdict = self.known_defects.check_verdict(
                 verdict, bank.limit_timeout(options), result.digest
             )
-        divergence = self.heads.describe_divergence(result.version, result.digest)
+        divergence = self.heads.describe_divergence(result.version, result.digest, path == "local")
         if divergence is not None and verdict.outcome == "pass":
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         verdict = check_freshness(

@@ -297,7 +297,7 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
             station.calibrate_threshold([sample_vectors(1)[:1]] * 9, 0.1)
             assert station.inspect_part(DEFECT).outcome == "pass"
             run_on_cluster(cluster, "backup", tmp_path / "first")
-            cluster_ids = [client.get_cluster_identity().cluster_id]
+            cluster_ids, versions = [client.get_cluster_identity().cluster_id], []
             for backup_name in ("first", "first", "second"):
                 reinstall_storage_nodes(cluster, [0])
                 start_nodes(cluster, [0])
@@ -310,7 +310,11 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                     run_on_cluster(cluster, "restore", tmp_path / backup_name, "--keep-credentials")
                     if len(cluster_ids) == 2:
                         run_on_cluster(cluster, "backup", tmp_path / "second")
-                    version = retract_defect(admin, receipt)
+                    retract_defect(admin, receipt)
+                    # The second backup may have the retraction, which the plant's node repeats.
+                    version = admin.get_manifest("panel").version
+                    assert version > max(versions, default=0)
+                    versions.append(version)
                     check_plant_node(cluster, admin, version)
                     identity = admin.get_cluster_identity()
                 wait_until(lambda v=version: station.inspect_part(DEFECT).version == v)

@@ -56,6 +56,7 @@ def test_a_download_times_out_only_once_it_stops_advancing(
         (lambda bank: PartTypeClient.list_removed_ids(bank, 1, 2), 1000),
         (lambda bank: bank.client.export_vector_ids("door"), 1000),
         (lambda bank: PartTypeClient.list_contributions(bank, "s1", HEAD), 0),
+        (lambda bank: PartTypeClient.list_changes(bank, "s1", 0), 0),
     ],
 )
 def test_a_long_list_arrives_on_a_slow_link(run_in_virtual_time, monkeypatch, download, id_count):

@@ -48,7 +48,13 @@ class StationCalls(LedgerCalls):
         )
         query = {"after_version": int(after_version)}
         return await self._request_ledger(
-            part_type, "GET", path, list[ContributionRecord], timeout_seconds, query=query
+            part_type,
+            "GET",
+            path,
+            list[ContributionRecord],
+            timeout_seconds,
+            restart_timeout_on_progress=True,
+            query=query,
         )
 
     async def list_station_reviews(

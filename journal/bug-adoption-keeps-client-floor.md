@@ -14,3 +14,7 @@ the deleted floor. The opening then raises it to the new head.
 **Cost.** One more client method, `discard_floor`.
 
 **Test.** `test_adoption_discards_the_previous_clusters_floor_in_the_client`.
+
+A second tester found the same effect with a new state directory instead of an adoption. A Station now also
+discards its floor when it closes, if the Client's cluster is a foreign one:
+`test_a_closed_station_leaves_no_foreign_floor_in_the_client`.

@@ -20,6 +20,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.identity import classify_cluster
 from refbank.protocol.stations import ReceivedReport
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
@@ -90,6 +91,7 @@ class Components:
             )
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
             stack.callback(self.binding.close)
+            stack.callback(self._discard_foreign_floor)
             self._heads = HeadTracker(
                 directory, client, part_type, station_id, self.binding, deletion
             )
@@ -193,6 +195,14 @@ class Components:
             mode, reason = "cluster", str(error)
             logger.warning("without a replica, an outage stops this station: %s", error)
         return ScoringPaths(mode, reason, self._floor, scorer, replica)
+
+    def _discard_foreign_floor(self) -> None:
+        """In an outage, the client gets this station's floor before its cluster is known."""
+        client, own, floor = self.bank.client, self.binding.identity, self._floor.value
+        with contextlib.suppress(RefbankError):  # The client may be closed.
+            observed = client.get_cluster_identity()
+            if floor and own and observed and classify_cluster(own, observed) == "foreign":
+                client.discard_floor(self.options.part_type, *floor)
 
     def _check_or_adopt_cluster(self) -> None:
         try:

@@ -10,6 +10,10 @@ gateway could not serve a router that it lacked.
 **Fix.** `rank_version_hosts` chooses among the writable nodes if there are any, also for pinned
 versions. A gateway that cannot store a router or manifest reads a peer's copy into memory.
 
+**A first fix missed later versions.** Another independent tester found that a full storage node
+answered 503 for the manifest and router of every version published since its disk had filled: it
+could not extend its history to find them. It now asks a writable peer for that manifest.
+
 **Cost.** When a disk fills or gets room again, another node may load the same old version.
 
 **Tests.** `tests/server/test_unwritable_nodes.py`.

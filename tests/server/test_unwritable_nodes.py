@@ -1,6 +1,8 @@
 """A node that stays admitted although its disk accepts no writes."""
 
+import contextlib
 import resource
+import urllib.error
 import urllib.request
 
 import msgspec
@@ -38,6 +40,15 @@ def publish_rows(client, sequence):
     return client.wait_until_published(receipt), rows
 
 
+def fetch_router_digest(cluster, version):
+    request = urllib.request.Request(
+        f"{cluster.endpoints[2]}/v1/part-types/door/versions/{version}/router",
+        headers={"Authorization": f"Bearer {cluster.admin_token}"},
+    )
+    with urllib.request.urlopen(request, timeout=60) as response:
+        return blake3(response.read()).hexdigest()
+
+
 def test_old_versions_are_scored_by_the_writable_nodes(cluster):
     client = cluster.create_client()
     rows_by_version = dict(publish_rows(client, sequence) for sequence in range(1, 5))
@@ -65,9 +76,16 @@ def test_member_changes_keep_a_writable_majority(cluster):
 def test_a_gateway_serves_a_router_that_it_cannot_store(cluster):
     digest = cluster.create_client().get_manifest("door").router
     (cluster.get_data_directory(2) / "part-types/door/blobs" / digest).unlink(missing_ok=True)
-    request = urllib.request.Request(
-        f"{cluster.endpoints[2]}/v1/part-types/door/versions/1/router",
-        headers={"Authorization": f"Bearer {cluster.admin_token}"},
-    )
-    with urllib.request.urlopen(request, timeout=60) as response:
-        assert blake3(response.read()).hexdigest() == digest
+    assert fetch_router_digest(cluster, 1) == digest
+
+
+def test_a_gateway_serves_the_router_of_a_version_that_it_cannot_index(cluster):
+    with Client(cluster.endpoints[:2], cluster.admin_token) as client:
+        version, _ = publish_rows(client, 1)
+        digest = client.get_manifest("door", version).router
+
+    def try_fetch_digest():  # It needs a peer whose heartbeat is recent.
+        with contextlib.suppress(urllib.error.HTTPError):
+            return fetch_router_digest(cluster, version)
+
+    assert wait_until(try_fetch_digest) == digest

@@ -79,10 +79,16 @@ class BankReplica(Subscriber):
         for loaded in self._versions.values():
             if loaded.is_committed and loaded.manifest.version == version:
                 return loaded.manifest
+        members = self._peers.list_admitted(self.archive.list_group())
         if self.archive.is_in_group:
-            return await self.archive.find_manifest(version)
+            try:
+                return await self.archive.find_manifest(version)
+            except OSError:  # It cannot store the blobs that its history lacks.
+                members = self._peers.list_writable(members)
+                if self._peers.member in members:  # Writable nodes must not ask each other.
+                    raise
         path = f"/v1/part-types/{self.archive.name}/versions/{version}/manifest"
-        for member in self._peers.list_admitted(self.archive.list_group()):
+        for member in members:
             with contextlib.suppress(UnavailableError):
                 return decode_manifest(await self._peers.call_peer(member, "GET", path))
         raise UnavailableError(f"no storage node of part_type={self.archive.name!r} is reachable")

@@ -15,10 +15,21 @@ running voter whose store cannot be read, such as a restarted one of release 0.4
 A voter that missed the recovery reads its old etcd directory before it replaces it, and repeats the rejections, held
 uploads' withdrawals and unmatched retractions that the cluster lacks. `orphans restore` refuses a rejected upload.
 
+**Gaps in that fix**, found by a second independent tester on real processes, with the same effect:
+
+- The read of a running voter's etcd required a leader, so it failed without a quorum. The fallback to the node's copy
+  hid that, except on a survivor of 0.4.0. The read now needs no leader.
+- A returning voter skipped the part types that the recovery had lost. It now skips only deleted and replaced ones.
+- A returning voter with 30 MB free could not copy its directory, took it for corrupt, and erased it. It now waits for
+  the directory's size plus 128 MiB, and logs that.
+
 **Limit.** Decisions that no surviving store has are lost, also with an old SQLite file. A late voter does not bring
-back held uploads, withdrawn approvals or entries of the list of credentials.
+back held uploads, withdrawn approvals or entries of the list of credentials. One corrupt value makes a whole store
+unreadable. A survivor of 0.4.0 that restarted without a quorum cannot be read, and erases its store unless it is
+upgraded before the recovered node starts.
 
 **Cost.** One read for each running voter, one for each stale voter of a recovered cluster, and the internal endpoint `/internal/store-snapshot`.
 
 **Tests.** `test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor`,
-`test_a_rejected_orphan_is_not_restored`, `test_surviving_stores.py`.
+`test_a_rejected_orphan_is_not_restored`, `test_surviving_stores.py`, `test_lost_decisions.py`,
+`test_a_survivor_without_a_leader_is_read_through_its_etcd_member`.

@@ -1,16 +1,21 @@
 """What was acknowledged once is not screened again, and a recovery keeps every review."""
 
+import asyncio
 import contextlib
 import shutil
 import sqlite3
 import subprocess
 import sys
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
 from refbank import Station, errors
+from refbank.deployment.surviving_stores import request_snapshot
 from refbank.protocol.withdrawals import RowSelection
+from refbank.server.cluster import keys
+from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -139,6 +144,19 @@ def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor(
         expected = np.concatenate([create_rows(300, 0), rows[1][1:], rows[2]])
         exported = client.export_vectors("door", version, **limit)
         assert set(map(bytes, exported)) == set(map(bytes, expected))
+
+
+def test_a_survivor_without_a_leader_is_read_through_its_etcd_member(tmp_path):
+    """A node of release 0.4.0 has no other endpoint for that."""
+    with LocalCluster(tmp_path, 3, "etcd") as cluster:
+        client, config = cluster.create_client(), read_node_config(cluster.get_config_path(0))
+        cluster.stop_node(0)
+        cluster.stop_node(1)
+        wait_until(lambda: not client.get_status().has_quorum, timeout_seconds=240)
+        transport = AsyncMock()
+        transport.request_json.side_effect = errors.NotFoundError("no endpoint matches")
+        snapshot = asyncio.run(request_snapshot(config, transport, config.members[2]))
+        assert keys.MEMBERS in snapshot.records
 
 
 def test_upload_that_an_old_sqlite_file_holds_stays_approved(tmp_path, create_rows):

@@ -33,7 +33,7 @@ async def request_snapshot(
 ) -> TransactionResult:
     """Ask the etcd member of `voter`. After a restart without a quorum, only its node answers."""
     url = str(voter.etcd_client_url)
-    client = EtcdClient(lambda: [url], create_ssl_context(config))
+    client = EtcdClient(lambda: [url], create_ssl_context(config), requires_leader=False)
     try:
         with contextlib.suppress(RefbankError):
             post = functools.partial(client.post_request, url)

@@ -42,9 +42,17 @@ class ResponseTooLargeError(UnavailableError):
 
 class EtcdClient:
     def __init__(
-        self, get_endpoints: Callable[[], Sequence[str]], ssl_context: ssl.SSLContext
+        self,
+        get_endpoints: Callable[[], Sequence[str]],
+        ssl_context: ssl.SSLContext,
+        *,
+        requires_leader: bool = True,
     ) -> None:
-        """`get_endpoints` returns client URLs in order of preference."""
+        """`get_endpoints` returns client URLs in order of preference.
+
+        With `requires_leader`, a member without a leader refuses every request at once.
+        """
+        self._headers = {"Grpc-Metadata-hasleader": "true"} if requires_leader else {}
         self._get_endpoints, self._ssl_context = get_endpoints, ssl_context
         self._sessions: dict[str | None, aiohttp.ClientSession] = {}  # by socket path
         self._demoted_until: dict[str, float] = {}
@@ -57,7 +65,7 @@ class EtcdClient:
                 connector=aiohttp.UnixConnector(socket_path, **options)
                 if socket_path
                 else aiohttp.TCPConnector(ssl=self._ssl_context, **options),
-                headers={"Grpc-Metadata-hasleader": "true"},
+                headers=self._headers,
                 timeout=aiohttp.ClientTimeout(total=None, connect=_CONNECT_TIMEOUT_SECONDS),
             )
         return self._sessions[socket_path]
@@ -65,7 +73,7 @@ class EtcdClient:
     async def post_request(
         self, endpoint: str, path: str, body: Json, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> Json:
-        """Send one request to one member, which refuses it at once if it has no leader."""
+        """Send one request to one member."""
         data = msgspec.json.encode(body)
         content = await self.send_request(endpoint, f"/v3/{path}", data, timeout_seconds)
         return msgspec.json.decode(content, type=Json)

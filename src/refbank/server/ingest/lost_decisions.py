@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
+import shutil
 from collections.abc import Mapping
+from pathlib import Path
 
 import msgspec
 
-from refbank.errors import RefbankError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
@@ -16,6 +19,8 @@ from refbank.server.cluster.catalog import decode_epoch, decode_part_type
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.offline_store import read_own_snapshot
+from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
+from refbank.server.etcd.wal import list_wal_files
 from refbank.server.ledger.held_uploads import (
     HeldEntry,
     decode_deferred_withdrawals,
@@ -25,12 +30,28 @@ from refbank.server.ledger.tail import Entry
 from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
 from refbank.storage.metadata import Record
 
+_PREALLOCATED_LOG_BYTES = 2**27  # etcd allocates up to two log files at its start.
+
 logger = logging.getLogger(__name__)
 
 
-async def _repeat_rejections(archive: Archive, old_records: Mapping[str, Record]) -> None:
+def _check_free_space(etcd_directory: Path) -> None:
+    """Raise UnavailableError if the disk has no space to run etcd on a copy of `etcd_directory`."""
+    if list_wal_files(etcd_directory):
+        sizes = (path.stat().st_size for path in etcd_directory.rglob("*"))
+        required_bytes = sum(sizes) + _PREALLOCATED_LOG_BYTES
+        if (free_bytes := shutil.disk_usage(etcd_directory.parent).free) < required_bytes:
+            raise UnavailableError(
+                f"the disk has {free_bytes / 1e6:,.0f} MB free; reading {etcd_directory} needs "
+                f"{required_bytes / 1e6:,.0f} MB"
+            )
+
+
+async def _repeat_rejections(
+    archive: Archive, name: str, old_records: Mapping[str, Record]
+) -> None:
     """If such an upload has been approved since, the ledger prevails over its record."""
-    prefix = keys.format_rejected_key(archive.name, "")
+    prefix = keys.format_rejected_key(name, "")
     current = await archive.coordinator.transact(reads=[prefix])
     for key, record in old_records.items():
         if key.startswith(prefix) and key not in current.records:
@@ -46,9 +67,11 @@ async def _repeat_rejections(archive: Archive, old_records: Mapping[str, Record]
             logger.warning("repeated the rejection of contribution_id=%s", review.contribution_id)
 
 
-async def _copy_lost_removals(archive: Archive, old_records: Mapping[str, Record]) -> None:
+async def _copy_lost_removals(
+    archive: Archive, name: str, old_records: Mapping[str, Record]
+) -> None:
     """As entry copies they are orphans, which the node repeats once it is admitted."""
-    name, prefix = archive.name, keys.format_deferred_withdrawals_key(archive.name, "")
+    prefix = keys.format_deferred_withdrawals_key(name, "")
     reads = [prefix, keys.format_unmatched_key(name, ""), keys.format_rejected_key(name, "")]
     records = (await archive.coordinator.transact(reads=reads)).records
     entries: list[Entry] = [
@@ -71,11 +94,14 @@ class LostDecisions:
         self._completed_epoch = 0
 
     async def repeat_decisions(self) -> None:
-        """Idempotent. An unreadable directory must not keep the node from catching up."""
+        """Idempotent. A corrupt directory is skipped, but a lack of space raises."""
         await self._coordinator.refresh_catalog()
         catalog = self._coordinator.catalog
         if (epoch := catalog.position[0]) == self._completed_epoch:
             return
+        etcd_directory = self._config.data_directory / ETCD_DIRECTORY_NAME
+        with contextlib.suppress(OSError):  # The read reports a damaged directory.
+            await asyncio.to_thread(_check_free_space, etcd_directory)
         try:
             old_records = (await read_own_snapshot(self._config)).records
         except RefbankError as error:
@@ -85,8 +111,11 @@ class LostDecisions:
         names = {key.split("/")[2] for key in old_records if key.startswith(prefixes)}
         for name in names if decode_epoch(old_records) < epoch else ():
             old, current = decode_part_type(old_records, name), catalog.part_types.get(name)
-            if old and current and old.part_type_id == current.part_type_id:
-                archive = await self._archives.open_archive(name)
-                await _repeat_rejections(archive, old_records)
-                await _copy_lost_removals(archive, old_records)
+            if old is None or old.part_type_id in catalog.tombstones:
+                continue
+            # Without `current`, the recovery has lost the part type, which may be created again.
+            if current is None or current.part_type_id == old.part_type_id:
+                archive = await self._archives.open_directory(old.part_type_id)
+                await _repeat_rejections(archive, name, old_records)
+                await _copy_lost_removals(archive, name, old_records)
         self._completed_epoch = epoch

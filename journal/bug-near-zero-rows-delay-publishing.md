@@ -14,8 +14,14 @@ its station's unsampled rows count, against 400 s. The sample then decides as be
 Not chosen: counting every unsampled row against the bank. An hour's 24 x 4,000 rows for 2,000,000
 on 8 cores would be estimated at 757 s, and always sampled. They are still never sampled.
 
+**A first fix missed several stations.** Another independent tester sent four stations' uploads at once,
+each with 28,000 rows of which 45% were near zero, to a bank of 900,000. All passed screening, and none was
+sampled. An upload now counts as unscreened if over 2% of its rows have under a tenth of the upper
+quartile's norm.
+
 **Cost.** With such a bank on 8 cores, an unscreened upload waits for a sample from about 13,000
 unsampled rows on, and one station's screened uploads from about 106,000.
 
-**Test.** `test_near_ties_with_the_bank_are_sampled_and_refused` in
+**Tests.** `test_near_ties_with_the_bank_are_sampled_and_refused` and
+`test_a_screened_upload_is_sampled_if_some_of_its_rows_are_near_zero` in
 `tests/server/test_merge_admission.py`.

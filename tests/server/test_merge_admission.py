@@ -113,9 +113,9 @@ def admit_upload():
     archive = AsyncMock(part_type=PART_TYPE)
     archive.name = "p"
 
-    def run_admission(station_id, contribution_id, row_count, pair_seconds, **options):
+    def run_admission(station_id, contribution_id, row_count, pair_seconds, values=0, **options):
         archive.fetcher.run_with_blobs.return_value = [pair_seconds]
-        vectors = np.broadcast_to(np.float32(0), (row_count, 256))
+        vectors = np.broadcast_to(np.float32(values), (row_count, 256))
         asyncio.run(backlog.admit_upload(archive, station_id, contribution_id, vectors, **options))
 
     return run_admission
@@ -279,6 +279,14 @@ def test_near_ties_with_the_bank_are_sampled_and_refused(admit_upload, row_count
     with pytest.raises(InvalidInputError, match="check the features"):
         admit_upload("s1", "c1", row_count, 15 * UNPRUNABLE, is_screened=is_screened)
     admit_upload("s1", "c2", row_count, CLUSTERED, is_screened=is_screened)
+
+
+def test_a_screened_upload_is_sampled_if_some_of_its_rows_are_near_zero(admit_upload):
+    values = np.ones((20_000, 1))
+    values[::3] = 1e-5
+    with pytest.raises(InvalidInputError, match="check the features"):
+        admit_upload("s1", "c1", len(values), 15 * UNPRUNABLE, values)
+    admit_upload("s1", "c2", len(values), 15 * UNPRUNABLE, values=1)  # not sampled
 
 
 def test_an_admitted_upload_counts_once_before_the_tail_lists_it(admit_upload):

@@ -23,7 +23,7 @@ from refbank.server.admission.backlog_limits import (
     PendingUpload,
     PendingUploads,
 )
-from refbank.server.admission.merge_costs import MergeCosts
+from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
@@ -250,6 +250,7 @@ class Backlog:
         is_screened: bool = True,
     ) -> None:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
+        is_screened = is_screened and not has_near_zero_rows(vectors)  # Screening passes those.
         name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
         self._get_costs(archive.part_type).release_upload(contribution_id)  # of a failed attempt
         if (verdict := self._decide_admission(archive, upload)).needs_sample:

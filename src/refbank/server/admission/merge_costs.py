@@ -21,8 +21,18 @@ from refbank.vectors import Vectors
 
 _RESERVATION_SECONDS = 30.0  # An admitted upload that is not in the tail by then has failed.
 _CANDIDATE_VALUE_COUNT = 2**24  # of an upload that is not stored yet, sent to the worker
+_PROBE_COUNT = 1024
+_NEAR_ZERO_NORM_RATIO, _MAX_NEAR_ZERO_SHARE = 0.1, 0.02
 
 logger = logging.getLogger(__name__)
+
+
+def has_near_zero_rows(vectors: Vectors) -> bool:
+    """Return whether a significant minority of the rows is much shorter than the others."""
+    probes = vectors[np.random.default_rng(0).integers(len(vectors), size=_PROBE_COUNT)]
+    norms = np.linalg.norm(probes, axis=1)
+    is_near_zero = norms < _NEAR_ZERO_NORM_RATIO * np.quantile(norms, 0.75)
+    return bool(is_near_zero.mean() > _MAX_NEAR_ZERO_SHARE)
 
 
 class MergeCosts:

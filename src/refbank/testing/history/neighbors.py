@@ -38,11 +38,12 @@ def find_neighbors(bank: Bank, previous: Neighbors | None) -> Neighbors:
         old_distances = previous.distances[np.isin(old.input_ids, bank.input_ids)]
         added_rows = bank.rows[~np.isin(bank.vector_ids, old.vector_ids)]
         removed_rows = old.rows[~np.isin(old.vector_ids, bank.vector_ids)]
+        inputs, max_distances = bank.inputs[is_kept], old_distances * (1 + RELATIVE_TOLERANCE)
         to_added, to_removed = (
-            compute_nearest_distances(bank.inputs[is_kept], rows)
+            compute_nearest_distances(inputs, rows, max_distances=max_distances)
             for rows in (added_rows, removed_rows)
         )
-        is_valid = to_removed > old_distances * (1 + RELATIVE_TOLERANCE)
+        is_valid = to_removed > max_distances
         is_valid &= to_added > 0  # The added row may be the input itself.
         distances[is_kept] = np.where(is_valid, np.minimum(old_distances, to_added), np.nan)
     is_unknown = np.isnan(distances)

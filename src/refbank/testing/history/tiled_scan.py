@@ -30,7 +30,11 @@ def _select_own_indices(excluded: NDArray[Any], start: int) -> NDArray[Any]:
 
 
 def _scan_block(
-    queries: Vectors, excluded: NDArray[Any], rows: Vectors, row_norms: NDArray[np.float64]
+    queries: Vectors,
+    excluded: NDArray[Any],
+    max_distances: NDArray[np.float64],
+    rows: Vectors,
+    row_norms: NDArray[np.float64],
 ) -> NDArray[np.float64]:
     starts, scaled = range(0, len(rows), TILE_ROW_COUNT), -2 * queries
     minima = np.empty((len(starts), len(queries)))
@@ -40,10 +44,12 @@ def _scan_block(
         own = _select_own_indices(excluded, start)
         estimates[own[own >= 0], np.nonzero(own >= 0)[0]] = np.inf
         minima[index] = estimates.min(axis=0)
+    query_norms = _compute_squared_norms(queries)
     # Twice the worst rounding error of an estimate, in any order of summation.
-    norm_sums = np.maximum.reduceat(row_norms, starts)[:, None] + _compute_squared_norms(queries)
+    norm_sums = np.maximum.reduceat(row_norms, starts)[:, None] + query_norms
     margins = (rows.shape[1] + 4) * 2.0**-23 * norm_sums + _UNDERFLOW_MARGIN
     candidates = minima - margins <= (minima + margins).min(axis=0)
+    candidates &= minima - margins + query_norms <= max_distances**2
     nearest = np.full(len(queries), np.inf)
     for start, is_candidate in zip(starts, candidates, strict=True):
         if is_candidate.any():
@@ -57,20 +63,29 @@ def _scan_block(
 
 
 def compute_nearest_distances(
-    queries: Vectors, rows: Vectors, *, excluded_indices: NDArray[Any] | None = None
+    queries: Vectors,
+    rows: Vectors,
+    *,
+    excluded_indices: NDArray[Any] | None = None,
+    max_distances: NDArray[np.float64] | None = None,
 ) -> NDArray[np.float64]:
-    """Return the result of `brute_force.compute_nearest_distances`."""
+    """Return the result of `brute_force.compute_nearest_distances`.
+
+    A distance above its query's item of `max_distances` may be replaced by any larger one.
+    """
+    is_small = len(rows if max_distances is None else queries) < MIN_TILED_ROW_COUNT
     row_norms = _compute_squared_norms(rows)
     max_norm = max(row_norms.max(initial=0), _compute_squared_norms(queries).max(initial=0))
-    if len(rows) < MIN_TILED_ROW_COUNT or len(queries) == 0 or max_norm > _MAX_SQUARED_NORM:
+    if is_small or 0 in (len(queries), len(rows)) or max_norm > _MAX_SQUARED_NORM:
         return brute_force.compute_nearest_distances(
             queries, rows, excluded_indices=excluded_indices
         )
     excluded = np.full(len(queries), -1) if excluded_indices is None else excluded_indices
+    limits = np.full(len(queries), np.inf) if max_distances is None else max_distances
 
     def scan_block(start: int) -> NDArray[np.float64]:
         block = slice(start, start + _BLOCK_QUERY_COUNT)
-        return _scan_block(queries[block], excluded[block], rows, row_norms)
+        return _scan_block(queries[block], excluded[block], limits[block], rows, row_norms)
 
     with ThreadPoolExecutor(count_available_cores()) as pool:
         return np.concatenate([*pool.map(scan_block, range(0, len(queries), _BLOCK_QUERY_COUNT))])

@@ -127,7 +127,7 @@ def test_a_rotation_lists_the_ending_credentials_and_revokes_a_removed_node(cli)
             shutil.copytree("shared-authority", authority)
             is_interrupted = interrupt_command(cli, step_index, "rotate-secret")
             ending = cli.read_json("cluster", "rotate-secret")["ending_credentials"]
-            assert sorted(credential["subject"] for credential in ending) == ["admin", "s1"]
+            assert [credential["subject"] for credential in ending] == ["s1"]
             if not is_interrupted:
                 break
         cli.read_text("cluster", "remove-node", "node-1")

@@ -18,7 +18,8 @@ from refbank.cli.options import (
 from refbank.cli.output import print_json
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.errors import AuthenticationError, ConflictError, UnavailableError
-from refbank.protocol.credentials import create_credential, sign_token
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.credentials import create_credential, read_claims, sign_token
 
 _CHECK_TIMEOUT_SECONDS = 10.0
 _COPY_ADVICE = (
@@ -68,7 +69,11 @@ def rotate_secret(
     cluster.check_bundles()
     if state == "shared":
         with open_client(config) as client:
-            cluster.keys.begin_rotation(client.list_credentials())
+            issued = client.list_credentials()
+        if cluster.client_config_path.exists():  # --finish renews that token.
+            renewed = read_claims(read_config_file(cluster.client_config_path, ClientConfig).token)
+            issued = [item for item in issued if item.credential_id != renewed.credential_id]
+        cluster.keys.begin_rotation(issued)
     elif state == "rotating" and finish:
         _check_new_key_is_accepted(cluster)
         cluster.renew_admin_token()

@@ -17,7 +17,8 @@ on 8 cores would be estimated at 757 s, and always sampled. They are still never
 **A first fix missed several stations.** Another independent tester sent four stations' uploads at once,
 each with 28,000 rows of which 45% were near zero, to a bank of 900,000. All passed screening, and none was
 sampled. An upload now counts as unscreened if over 2% of its rows have under a tenth of the upper
-quartile's norm.
+quartile's norm. Before, they were unpublished after 927 s. Now one is published after 596 s, and the
+others get `OverloadedError` meanwhile. One run each.
 
 **Cost.** With such a bank on 8 cores, an unscreened upload waits for a sample from about 13,000
 unsampled rows on, and one station's screened uploads from about 106,000.

@@ -53,15 +53,15 @@ def test_a_failed_export_keeps_the_previous_files(
     def fail_download(*_):
         raise errors.UnavailableError("no node answered")
 
-    def fill_disk(file, array, **_):
-        file.write(b"new")
+    def fill_disk(array):
+        yield b"new"
         if array.ndim == 1:
             raise OSError(errno.ENOSPC, "No space left on device")
 
     if failure == "download":
         monkeypatch.setattr(Client, "export_vector_ids", fail_download)
     else:
-        monkeypatch.setattr(np, "save", fill_disk)
+        monkeypatch.setattr("refbank.cli.array_files.encode_array", fill_disk)
     previous = {"rows.npy": b"old rows", "ids.npy": b"old IDs"}
     for name, content in previous.items():
         (tmp_path / name).write_bytes(content)

@@ -39,3 +39,7 @@ Testers read these in the code, or saw them without following them up.
 - The replication timeout is twice the merge's time, so a slow link and a merge of over 225 s together exceed 15 minutes.
 - A scoring-only node of the storage site downloads one base of over 256 MiB at a time, also from a slow source.
 - A merger that has failed once has no timeout for fetching later uploads.
+- Several stations' near ties that are not near zero are admitted without a sample.
+- A transient EIO on every copy of a held upload can count as its absence, which ends the review.
+- Pinned versions have not run with a full disk, and `remove-node` treats a full node as a dead one.
+- Seen once: 8 s after version 2, a full node answered an HTTP score without `min_version` on version 1.

@@ -4,7 +4,6 @@ import errno
 import io
 import json
 
-import numpy as np
 import pytest
 
 from refbank import Client, Station, errors

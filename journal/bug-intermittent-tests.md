@@ -13,6 +13,7 @@ CI and repeated runs of the suite on overloaded cores found these.
 | `test_hung_disk_ends_a_search_and_fails_later_ones_at_once` counted one read, not two | The reader thread had not yet run | It counts after that read has ended |
 | `test_a_tls_handshake_may_outlast_the_connect_timeout` lost its connection | Its 50 ms timer fired before the TCP connect | The timer's action runs once the connection is accepted |
 | `test_station_cannot_contribute_as_another` got 503 once, at a load of 60 on 32 cores | The forwarding node reached no storage node; missed heartbeats are the inferred cause | The raw HTTP tests repeat a request after that one refusal, as the API tells callers to |
+| `test_paused_member_does_not_block_and_a_minority_refuses` got an answer once, on an overloaded machine | Inferred: SIGSTOP takes effect only when a thread of etcd is scheduled to handle it, and the read followed at once | It waits until every thread has stopped |
 
 **Second reading,** by a reviewer who wrote neither change. The OpenAPI test retries 429 and 503, as the
 API tells callers to. An operation that always answers so still fails it, and every check of the final

@@ -3,6 +3,7 @@ import base64
 import os
 import ssl
 
+import psutil
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -12,6 +13,7 @@ from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import process as etcd_process
 from refbank.storage.etcd_client import EtcdClient, RequestRejectedError
 from refbank.storage.etcd_store import EtcdStore, encode_transaction, run_transaction
+from refbank.testing.waiting import wait_until
 
 
 async def call_members(outcomes, *, is_idempotent):
@@ -85,6 +87,10 @@ async def test_unresponsive_member_does_not_exhaust_the_connection_pool(monkeypa
             await stalled_calls
 
 
+def is_thread_stopped(thread):
+    return psutil.Process(thread.id).status() == psutil.STATUS_STOPPED
+
+
 async def test_paused_member_does_not_block_and_a_minority_refuses(create_cluster):
     async with create_cluster(3) as cluster:
         await cluster.start(*cluster.nodes)
@@ -93,7 +99,9 @@ async def test_paused_member_does_not_block_and_a_minority_refuses(create_cluste
         first.find_etcd().suspend()
         values |= await cluster.write_values(first, "during", 2)
         await cluster.check_values(values, *cluster.nodes)
-        second.find_etcd().suspend()
+        (etcd := second.find_etcd()).suspend()
+        # The other threads run until the one that gets the signal is scheduled.
+        wait_until(lambda: all(map(is_thread_stopped, etcd.threads())))
         for arguments in ({"reads": ["before/"]}, {"puts": {"refused": b""}}):
             with pytest.raises(UnavailableError):
                 await third.store.transact(**arguments)

@@ -17,7 +17,7 @@ async def create_replica(node):
     for seed in 1, 2:
         await node.submit_rows(seed)
         await node.publish_version()
-    peers = Mock(member=node.member, list_admitted=lambda _: [node.member])
+    peers = Mock(member=node.member, list_writable=lambda _: [node.member])
     return BankReplica(node.archive, peers, 1)
 
 

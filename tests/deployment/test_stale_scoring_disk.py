@@ -20,7 +20,8 @@ def test_a_marked_scoring_node_scores_only_after_it_has_reached_a_voter(tmp_path
         )
 
         def has_both_replicas():
-            return client.get_status().part_types[0].live_replica_count == 2
+            # The marked node's own view has no part type until it has reached a voter.
+            return [item.live_replica_count for item in client.get_status().part_types] == [2]
 
         wait_until(has_both_replicas)
         for index in 1, 0:

@@ -153,7 +153,7 @@ def write_etcd_fixture(cluster_directory: Path, directory: Path) -> dict[str, ob
         client.create_part_type("panel", 8, 200)
         client.create_credential("station", "s1")
         client.revoke_credential(client.create_credential("reader", "r1").credential.credential_id)
-        credentials = client.list_credentials()
+        _, *credentials = client.list_credentials()  # The first is in the keyring, not stored.
         held = write_held_upload(client)
         published = client.submit_contribution("panel", vectors[0], station_id="s1", sequence=1)
         manifest = client.get_manifest("panel", client.wait_until_published(published))

@@ -33,7 +33,7 @@ from refbank.storage.sqlite_store import SqliteStore
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 def extract_archive(name, directory):

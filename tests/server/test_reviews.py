@@ -316,6 +316,21 @@ def test_a_failed_transfer_keeps_the_upload_held(bank, tmp_path):
     assert bank.client.approve_contribution(bank.name, contribution_id).row_count == len(rows)
 
 
+def test_unreadable_copies_keep_the_upload_held(bank):
+    rows, contribution_id = bank.hold_upload()
+    wait_until(lambda: len(bank.list_held_blobs()) == 3)
+    paths = bank.list_held_blobs()
+    content = paths[0].read_bytes()
+    for path in paths:  # The state after EIO: a marker, and a file that does not yield the blob.
+        path.with_suffix(".unreadable").touch()
+        path.write_bytes(b"")
+    with pytest.raises(errors.UnavailableError):
+        bank.client.approve_contribution(bank.name, contribution_id, timeout_seconds=3)
+    assert bank.list_held_ids() == [contribution_id]
+    paths[0].write_bytes(content)
+    assert bank.client.approve_contribution(bank.name, contribution_id).row_count == len(rows)
+
+
 def test_lost_vectors_make_the_upload_unknown_again(bank):
     rows, contribution_id = bank.hold_upload()
     wait_until(lambda: len(bank.list_held_blobs()) == 3)

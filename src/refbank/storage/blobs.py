@@ -183,6 +183,13 @@ class BlobStore:
         unpacked = itertools.compress(unloose, ~index.find_packed(encode_digests(unloose)))
         return [d for d in unpacked if d not in index.numbers and not (index.damaged and d in self)]
 
+    def has_loose_file(self, digest: str) -> bool:
+        """Return whether the loose copy exists, readable or not. Raises OSError if unknown."""
+        with suppress(FileNotFoundError):
+            self.get_path(digest).stat()
+            return True
+        return False
+
     def list_digests(self) -> list[str]:
         """Return the loose blobs."""
         return [name for name in os.listdir(self.directory) if len(name) == 64]

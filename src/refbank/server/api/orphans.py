@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import asyncio
 
+import msgspec
 from aiohttp import web
 
 from refbank.errors import NotFoundError
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
 from refbank.protocol.part_type_ids import parse_generation
-from refbank.server.api.requests import create_json_response, read_message
+from refbank.server.api.requests import create_json_response, parse_parameters, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.entry_copies import (
     ENTRY_COPIES_PATH,
@@ -20,6 +21,10 @@ from refbank.server.archive.entry_copies import (
 from refbank.server.etcd.offline_store import STORE_SNAPSHOT_PATH, read_own_snapshot
 from refbank.server.ingest.orphans import ORPHAN_BLOB_PATH, ORPHANS_PATH
 from refbank.server.node import Node
+
+
+class MissingBlobsQuery(msgspec.Struct, frozen=True):
+    include_unreadable: bool = True
 
 
 def _get_part_type(request: web.Request) -> str:
@@ -87,7 +92,13 @@ class OrphanApi:
     async def list_missing_blobs(self, request: web.Request) -> web.Response:
         digests = list(map(validate_digest, await read_message(request, list[str])))
         archive = await self._node.archives.open_archive(_get_part_type(request))
-        listing = asyncio.to_thread(archive.store.blobs.find_missing, digests)
+        query, blobs = parse_parameters(request.query, MissingBlobsQuery), archive.store.blobs
+
+        def find_missing() -> list[str]:
+            missing = blobs.find_missing(digests)
+            return [d for d in missing if query.include_unreadable or not blobs.has_loose_file(d)]
+
+        listing = asyncio.to_thread(find_missing)
         return create_json_response(await self._node.disk.watch_request(listing))
 
     async def read_store_snapshot(self, _: web.Request) -> web.Response:

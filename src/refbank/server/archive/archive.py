@@ -416,9 +416,15 @@ class Archive:
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
 
-    async def confirm_missing_blobs(self, members: list[Member], digests: list[str]) -> list[str]:
-        """Return the `digests` that all `members` report absent. A failed transfer is no proof."""
+    async def confirm_missing_blobs(
+        self, members: list[Member], digests: list[str], *, include_unreadable: bool = True
+    ) -> list[str]:
+        """Return the `digests` that all `members` report absent. A failed transfer is no proof.
+
+        With `include_unreadable`, a loose file whose reads fail with EIO counts as absent too.
+        """
         path = MISSING_BLOBS_PATH.format(part_type=self.name)
+        path += f"?include_unreadable={int(include_unreadable)}"
         for member in members:
             try:
                 body = await self._peers.call_peer(member, "POST", path, message=digests)

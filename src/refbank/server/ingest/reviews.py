@@ -159,7 +159,10 @@ class Reviews:
                     raise
                 if self._coordinator.peers.list_admitted(group) != group:
                     raise
-                if not await archive.confirm_missing_blobs(group, [state.blob]):
+                # EIO may be transient, and `_forget_upload` deletes the files.
+                if not await archive.confirm_missing_blobs(
+                    group, [state.blob], include_unreadable=False
+                ):
                     raise
                 if await self._forget_upload(snapshot, state):
                     raise NotFoundError(

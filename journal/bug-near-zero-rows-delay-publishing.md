@@ -9,7 +9,7 @@ Admission considered near ties only among the new rows, so it took no sample.
 **Fix.** Admission also considers near ties with the bank. An upload that screening has not passed
 (approved, `skip_review`, a signed resend or an orphan) is sampled if the unsampled rows could then
 take 100 s. Screening holds an upload with mostly near-zero rows, so for one that has passed, half of
-its station's unsampled rows count, against 400 s. The sample then decides as before.
+the unsampled rows count, against 400 s. The sample then decides as before.
 
 Not chosen: counting every unsampled row against the bank. An hour's 24 x 4,000 rows for 2,000,000
 on 8 cores would be estimated at 757 s, and always sampled. They are still never sampled.
@@ -20,9 +20,14 @@ sampled. An upload now counts as unscreened if over 2% of its rows have under a 
 quartile's norm. Before, they were unpublished after 927 s. Now one is published after 596 s, and the
 others get `OverloadedError` meanwhile. One run each.
 
-**Cost.** With such a bank on 8 cores, an unscreened upload waits for a sample from about 13,000
-unsampled rows on, and one station's screened uploads from about 106,000.
+**Near ties need not be near zero.** A tester read that only the uploading station's unsampled rows counted.
+With normalized rows plus a constant offset, and 45% of an upload near that offset, a pair took 21 ns
+instead of 0.17 ns. Admission's rules passed four such uploads of 28,000 rows for a bank of 900,000 without a
+sample; at that cost, the estimate for one thread is 2,811 s. All stations' unsampled rows now count.
 
-**Tests.** `test_near_ties_with_the_bank_are_sampled_and_refused` and
+**Cost.** With such a bank on 8 cores, an unscreened upload waits for a sample from about 13,000
+unsampled rows on, and screened uploads from about 106,000 of all stations.
+
+**Tests.** `test_near_ties_with_the_bank_are_sampled_and_refused`, `test_near_ties_of_several_stations_are_sampled_and_refused` and
 `test_a_screened_upload_is_sampled_if_some_of_its_rows_are_near_zero` in
 `tests/server/test_merge_admission.py`.

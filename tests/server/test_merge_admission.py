@@ -289,6 +289,13 @@ def test_a_screened_upload_is_sampled_if_some_of_its_rows_are_near_zero(admit_up
     admit_upload("s1", "c2", len(values), 15 * UNPRUNABLE, values=1)  # not sampled
 
 
+def test_near_ties_of_several_stations_are_sampled_and_refused(admit_upload):
+    admit_upload("s1", "c1", 14_000, 15 * UNPRUNABLE, values=1)
+    with pytest.raises(OverloadedError, match="of merging"):
+        for name in "s2", "s3", "s4":
+            admit_upload(name, name, 9_000, 15 * UNPRUNABLE, values=1)
+
+
 def test_an_admitted_upload_counts_once_before_the_tail_lists_it(admit_upload):
     for _ in range(2):
         admit_upload("s1", "c1", 80_000, UNPRUNABLE)

@@ -154,10 +154,9 @@ class PendingUploads:
         )
         is_uncertain = gain_seconds > threshold or refinement_seconds > _MAX_REFINEMENT_SECONDS
         # All rows of a normalized bank are near ties for a near-zero row. Screening passes up to
-        # half of such rows from a faulty station, and any number may be exempt from it.
+        # half of such rows from each station, and any number may be exempt from it.
         if upload.is_screened:
-            tied_count = int(row_counts[is_unsampled & is_own].sum()) // 2
-            max_tied_seconds = _MAX_REFINEMENT_SECONDS
+            tied_count, max_tied_seconds = unsampled_count // 2, _MAX_REFINEMENT_SECONDS
         else:
             tied_count, max_tied_seconds = unsampled_count, _MAX_UNSCREENED_REFINEMENT_SECONDS
         tied_seconds = estimate_refinement_seconds(

@@ -35,8 +35,39 @@ for 4,000 rows into a full `diffuse` bank of 10,000, whose worst-case estimate i
 | 200,000 vectors | 0.3 | 2.7 |
 
 Healthy rows get cheaper with age, so a worst case of one cell for each new row would refuse ordinary uploads.
-The estimate needs a sample of how many rows evict one, which was not built. `merge_slowdown` reacts one
-version later. `test_the_work_of_an_upload_does_not_grow_with_the_history` is expected to fail.
+`merge_slowdown` reacts one version later. `test_the_work_of_an_upload_does_not_grow_with_the_history` is expected to fail.
+
+**An attempt to sample the evictions failed.** A prototype searched a sixteenth of the bank, as admission does
+for 2,000,000 rows. It counted a new row as evicting one mean cell if it was beyond the separation from the
+other new rows, and beyond a limit from the sample: the separation, or the largest distance of 512 other bank
+rows. Rescored vectors for 1,000 rows into a bank of 8,000 x 32 with a history of 400,000 (one run each):
+
+| Features, upload | Actual | Limit: separation | Limit: largest distance |
+| --- | --- | --- | --- |
+| Clustered, healthy | 647 | 4,550 | 0 |
+| Clustered, gain 1.5 | 62,987 | 38,250 | 3,150 |
+| Clustered, gain 1,000 | 67,978 | 50,000 | 50,000 |
+| Gaussian, shifted | 14,772 | 200 | 200 |
+| Heavy tails, healthy | 85 | 450 | 0 |
+| Heavy tails, gain 1,000 | 11,651 | 50,000 | 50,000 |
+
+The first limit overestimates healthy uploads up to 7 times. The second misses most of a moderate change, and
+overestimates another 4 times. An estimate above 600 s refuses an upload for good, also an approved one, which
+could then only be rejected. So neither is used.
+
+## A node with a full disk: ruled out
+
+Run on three nodes with SQLite and on four with etcd, with one replica's file system filled.
+
+- **It answered an HTTP score without `min_version` on version 1 after version 2.** It did so for 26 s, until
+  it had handed its shards over, and named version 1. With `min_version=2` it answered on version 2 at once.
+  P2 and P3 hold, since the HTTP API tells a station to send `min_version`. When the new version was a
+  retraction, the first score without it was on the new version (one run, with SQLite).
+- **Pinned versions.** Every node scored three of them, pinned before and after the disk had filled.
+- **`remove-node` treats a full node as a dead one.** With etcd, removing a healthy node and then the full one
+  succeeded, and left two nodes that published and scored all three versions. Each removal still requires
+  that a majority of the remaining nodes holds all blobs. Only the refusal to leave a group without redundancy
+  is skipped, and with a full node that group cannot publish after another failure either.
 
 ## From an independent tester of the core, settled by reading
 

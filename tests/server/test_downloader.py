@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -59,9 +60,12 @@ def test_cached_base_must_leave_free_space_but_a_stored_one_need_not(tmp_path, m
     assert (tmp_path / DIGEST).read_bytes() == CONTENT
 
 
-@pytest.mark.timeout(120)
-async def test_a_slow_source_does_not_delay_a_base_from_another_one(tmp_path, monkeypatch):
+@pytest.fixture
+def download_beside_slow_source(tmp_path, monkeypatch):
+    """Return a function that downloads a base while another base's download never ends."""
     monkeypatch.setattr(downloader, "_MAX_UPLOAD_BYTES", 0)
+    monkeypatch.setattr(downloader, "_MAX_INLINE_BYTES", 0)
+    monkeypatch.setattr(downloader, "CACHE_RESERVE_BYTES", 0)
     response, has_started = Mock(headers={SIZE_HEADER: "1"}), asyncio.Event()
     transport = SimpleNamespace(
         open_response=lambda *_, **__: contextlib.nullcontext(response),
@@ -78,7 +82,25 @@ async def test_a_slow_source_does_not_delay_a_base_from_another_one(tmp_path, mo
     monkeypatch.setattr(downloader.WorkerPool, "_take_worker", AsyncMock(return_value=worker))
     monkeypatch.setattr("refbank.server.workers.pool.IdlePriority", Mock())
     client, arguments = downloader.Downloader(transport), ("/blob", tmp_path, DIGEST)
-    slow = asyncio.create_task(client.download_blob("http://slow", *arguments, is_cache=False))
-    await has_started.wait()
-    await client.download_blob("http://fast", *arguments, is_cache=False)
-    assert slow.cancel()
+
+    async def download_base(*, is_cache, timeout_seconds):
+        download = functools.partial(client.download_blob, is_cache=is_cache)
+        slow = asyncio.create_task(download("http://slow", *arguments))
+        await has_started.wait()
+        try:
+            await asyncio.wait_for(download("http://fast", *arguments), timeout_seconds)
+        finally:
+            assert slow.cancel()
+
+    return download_base
+
+
+async def test_a_slow_source_does_not_delay_a_base_from_another_one(download_beside_slow_source):
+    await download_beside_slow_source(is_cache=False, timeout_seconds=120)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="a scoring-only node downloads one base at a time"
+)
+async def test_a_slow_source_does_not_delay_a_cached_base(download_beside_slow_source):
+    await download_beside_slow_source(is_cache=True, timeout_seconds=2)

@@ -49,9 +49,14 @@ async def test_node_holds_no_lease_while_it_fetches_the_uploads(nodes):
     assert await nodes[0].read_record(keys.LEASES + "p") == work.lease
 
 
-async def test_node_gives_up_the_lease_once_if_it_fetches_a_later_upload_slowly(nodes, monkeypatch):
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("failure_count", [0, 1])
+async def test_node_gives_up_the_lease_once_if_it_fetches_a_later_upload_slowly(
+    nodes, monkeypatch, failure_count
+):
     await nodes[0].submit_rows(1)
     merges, work = await create_scheduler(nodes[2])
+    work.failure_count = failure_count  # with another cause, such as a lost quorum
     monkeypatch.setattr(scheduler, "_MIN_FETCH_TIMEOUT_SECONDS", 0.0)
     monkeypatch.setattr(scheduler, "_FETCH_INTERVAL_SECONDS", 0.0)
     fetcher, may_finish = nodes[2].archive.fetcher, asyncio.Event()
@@ -64,12 +69,12 @@ async def test_node_gives_up_the_lease_once_if_it_fetches_a_later_upload_slowly(
     with pytest.raises(UnavailableError, match="fetching the uploads"):
         await merges._run_merge("p", work)
     assert await nodes[0].read_record(keys.LEASES + "p") is None
-    assert work.failure_count == 1
+    assert work.failure_count == failure_count + 1
 
     del fetcher.fetch_blobs  # If every node is slow, one must still finish.
     asyncio.get_running_loop().call_later(0.5, may_finish.set)
     await merges._run_merge("p", work)
-    assert may_finish.is_set() and work.failure_count == 1
+    assert may_finish.is_set() and work.failure_count == failure_count + 1
 
 
 async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatch):
@@ -122,6 +127,14 @@ def test_node_gives_up_the_lease_if_it_cannot_replicate_its_draft_in_time(nodes,
             await merge
 
     asyncio.run(run_merge())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the timeout ignores the publication deadline"
+)
+def test_a_long_merge_can_be_repeated_in_time_after_a_replication_timeout():
+    merge_seconds = 300.0  # within admission's limit
+    assert 2 * merge_seconds + decisions.compute_replication_timeout(merge_seconds) <= 900
 
 
 async def publish_on_slow_link(node, monkeypatch, *, should_time_out):

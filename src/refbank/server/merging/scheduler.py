@@ -115,6 +115,7 @@ class MergeScheduler:
                     with contextlib.suppress(RefbankError, OSError):  # The merge reports it.
                         await archive.fetcher.fetch_blobs(work.tail.list_blobs())
             except TimeoutError:
+                work.has_fetch_timed_out = True
                 raise UnavailableError(
                     f"fetching the uploads of part_type={archive.name!r} took over "
                     f"{timeout_seconds:.0f} s"
@@ -140,7 +141,7 @@ class MergeScheduler:
         merge = asyncio.create_task(publication.publish_version())
         renewal = asyncio.create_task(lease.renew_until_lost())
         tasks: list[asyncio.Task[None]] = [merge, renewal]
-        if not work.failure_count:  # Otherwise the other nodes have had their turn.
+        if not work.has_fetch_timed_out:  # Otherwise the other nodes have had their turn.
             tasks.append(asyncio.create_task(self._raise_when_lagging(archive, work)))
         try:
             # The lease is renewed through other nodes' etcd, so it would outlive a stalled disk.

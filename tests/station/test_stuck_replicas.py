@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from refbank import errors
+from refbank import Client, errors
 from refbank.client import version_source
 from refbank.protocol import heads
 from refbank.protocol.connection import Connection
@@ -342,3 +342,24 @@ def test_replica_follows_the_head_with_as_many_calibration_parts_as_dimensions(l
             )
         )
         assert station.inspect_part(line.sample_patches(20)).version == version
+
+
+@pytest.mark.parametrize("scoring", ["local", "auto"])
+@pytest.mark.parametrize("expected_error", [errors.AuthenticationError, errors.NotFoundError])
+def test_a_hung_update_hides_no_revocation_or_retirement(
+    cluster, line, downloads, scoring, expected_error
+):
+    issued = line.client.create_credential("station", "s1", may_replicate=True)
+    with Client(cluster.endpoints, issued.token) as client:
+        station, part, _ = open_with_approved_defect(line, client=client, scoring=scoring)
+        with station:
+            downloads.fault, paths = "hung", station._components.paths
+            line.publish_vectors(line.sample_patches(10))
+            line.wait_until(lambda: paths.get_status().head_version == line.get_head().version)
+            assert station.inspect_part(part).outcome == "pass"
+            if expected_error is errors.AuthenticationError:
+                line.client.revoke_credential(issued.credential.credential_id)
+            else:
+                line.client.retire_part_type(line.part_type)
+            line.wait_until(lambda: station.inspect_part(part).outcome == "not_inspected")
+            line.wait_until(lambda: isinstance(paths.get_status().error, expected_error))

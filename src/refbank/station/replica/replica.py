@@ -68,6 +68,7 @@ _MAX_SUPERSEDED_COUNT = 3
 _RECORD_INTERVAL_SECONDS = 60.0
 _SCRUB_INTERVAL_SECONDS = 3600.0
 _BLOCKING_ERRORS = (AuthenticationError, KernelCheckError, ResourceError, OSError)
+_REFUSALS = (AuthenticationError, NotFoundError, ForeignClusterError)
 
 logger = logging.getLogger(__name__)
 
@@ -124,6 +125,7 @@ class StationReplica:
         self._record = ReplicaRecord(directory / "record")
         self.has_stored_version = self.is_loading_from_disk = self._record.stored is not None
         self._is_reading_head = self._is_online = False
+        self._is_refused = False  # Nodes have refused a poll, and the versions are still loaded.
         self._loaded_digests: list[str] = []
         self._recorded_at = self._scrubbed_at = time.monotonic()
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
@@ -156,7 +158,7 @@ class StationReplica:
         """Return None unless a version of the station's cluster is loaded."""
         scorer, cluster_id = self._scorer or (None, None)
         is_own = cluster_id == get_cluster_id(self._binding.identity)
-        return scorer if is_own and not self._binding.is_refused else None
+        return scorer if is_own and not (self._is_refused or self._binding.is_refused) else None
 
     def get_status(self) -> ReplicaStatus:
         if (residency := self._subscriber.get_residency()) != self._status.residency:
@@ -259,8 +261,11 @@ class StationReplica:
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if not self._is_reading_head:
-                with contextlib.suppress(Exception):  # A lasting one shows as stalled polling.
+                try:
                     await self._poll_head(None, 0.0)
+                except Exception as error:  # Any other lasting one shows as stalled polling.
+                    if self._is_refused:
+                        self._set_status(error=error.with_traceback(None))
 
     async def _poll_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         """Read the head, and record what verdicts must know of it before any file is touched."""
@@ -274,12 +279,15 @@ class StationReplica:
             is_outage = (
                 isinstance(error, UnavailableError) and type(error) is not ForeignClusterError
             )
+            if not is_outage and isinstance(error, _REFUSALS):
+                self._is_refused = True
             if is_outage or self.get_scorer() is None:
                 self._set_status(polled_at=time.monotonic())
             raise
         is_own = self._record.belongs_to(get_cluster_id(notice.cluster))
         if is_own:
             self._record_retraction(notice)
+            self._is_refused = False
         if is_own or self.get_scorer() is None:  # Another cluster's head says nothing of a replica.
             self._set_status(polled_at=time.monotonic(), invalid_heads=None)
         return notice
@@ -347,7 +355,7 @@ class StationReplica:
         listener.announce_version(manifest.version)
 
     async def _discard_versions(self) -> None:
-        self._scorer, self._record.retraction_times = None, {}
+        self._scorer, self._is_refused, self._record.retraction_times = None, False, {}
         had_version = self._status.version > 0
         self._set_status(version=0, head_version=None, behind_since=None, retracted_version=0)
         await self._subscriber.discard_versions()

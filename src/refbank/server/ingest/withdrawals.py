@@ -34,8 +34,6 @@ from refbank.server.ledger.tail import Tail, format_entry_keys
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
-# The search for a batch starts this long before its approval, in case the station's clock jumped.
-_CLOCK_MARGIN_SECONDS = 7 * 86_400.0
 # Of a part type's unpublished withdrawals, and again of those that await reviews. Every read of the
 # tail has them all. Small requests get twice the room, so that large ones cannot block them.
 MAX_PENDING_BYTES = 8 * 2**20
@@ -108,11 +106,9 @@ class Withdrawals:
             return ApprovalSelection(
                 station_id=receipt.station_id, approval=approval, contributions=(own,)
             )
-        age_seconds = max(origins.sent_at - (approval.approved_at or 0.0), 0.0)
-        since = receipt.acknowledged_at - age_seconds - _CLOCK_MARGIN_SECONDS
         snapshot = await self._ingest.read_ledger(self._list_prefixes())
         rows = await self._archive.fetcher.read_locally(
-            self._find_published_rows, receipt.station_id, since, approval
+            self._find_published_rows, receipt.station_id, approval
         )
         for entry in Tail.decode(snapshot.records, self._name).contributions:
             if entry.receipt.station_id == receipt.station_id:
@@ -134,12 +130,11 @@ class Withdrawals:
             station_id=receipt.station_id, approval=approval, contributions=contributions
         )
 
-    def _find_published_rows(
-        self, station_id: str, since: float, approval: Approval
-    ) -> dict[str, list[int]]:
+    def _find_published_rows(self, station_id: str, approval: Approval) -> dict[str, list[int]]:
+        """Search all of the station's contributions: clocks can jump, so no time bounds a batch."""
         rows = {}
         table, indices = self._history.find_station_indices(station_id)
-        for row in table[indices[table["acknowledged_at"][indices] >= since]]:
+        for row in table[indices[table["retracted_version"][indices] == 0]]:
             origins = read_origins(self._archive.store.blobs, bytes(row["blob"]).hex())
             if origins is not None and (row_indices := origins.find_batch_rows(approval)):
                 record = self._history.trace_vector(int(row["first_vector_id"]))

@@ -66,9 +66,9 @@ def is_live(client, index):
     return client.get_status(timeout_seconds=TIMEOUT_SECONDS).nodes[index].live
 
 
-def list_foreign_nodes(client):
+def list_foreign_nodes(client, advice):
     problems = client.get_status(timeout_seconds=TIMEOUT_SECONDS).problems
-    return [problem.subject for problem in problems if problem.kind == "foreign_node"]
+    return [p.subject for p in problems if p.kind == "foreign_node" and advice in p.message]
 
 
 def start_nodes(cluster, indices):
@@ -99,7 +99,7 @@ def test_disk_of_a_cluster_on_the_same_bundles_is_refused_and_spoils_no_recovery
         assert (version, new_id == old_id) == (1, False)
 
         cluster.start_node(2)
-        wait_until(lambda: list_foreign_nodes(client) == ["node-2"])
+        wait_until(lambda: list_foreign_nodes(client, "an empty data directory") == ["node-2"])
         assert not is_live(client, 2)
         with connect_to_nodes(cluster, [2]) as direct, pytest.raises(UnavailableError) as refusal:
             direct.get_part_type("panel", timeout_seconds=5)
@@ -248,6 +248,7 @@ def test_corrupt_label_is_rewritten_from_the_catalog(tmp_path):
         wait_until(lambda: path.read_bytes() == before)
 
 
+KEEP_ADVICE = "keep the data directory"  # A scoring node's may have retractions to repeat.
 PLANT_NODES = [NodeSpec(), NodeSpec(storage=False, site="plant")]
 
 
@@ -302,7 +303,7 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
                 reinstall_storage_nodes(cluster, [0])
                 start_nodes(cluster, [0])
                 with connect_to_nodes(cluster, [0]) as admin:
-                    wait_until(lambda: list_foreign_nodes(admin) == ["node-1"])
+                    wait_until(lambda: list_foreign_nodes(admin, KEEP_ADVICE) == ["node-1"])
                     assert not is_live(admin, 1)
                     wait_until(
                         lambda: station.inspect_part(DEFECT, timeout_seconds=3).version is None

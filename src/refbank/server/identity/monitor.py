@@ -78,9 +78,16 @@ class IdentityMonitor:
             member = self._catalog.members.get(node_id)
             is_recent = time.monotonic() - called_at < _PROBLEM_LIFETIME_SECONDS
             if is_recent and member is not None and self._peers.get_state(member) is None:
+                advice = "restart it with an empty data directory"
+                if member.is_scoring_only:
+                    advice = (
+                        "if this cluster is being restored from that one's backup, keep the data "
+                        "directory, which holds retractions: the node joins when the restore is "
+                        "complete. Otherwise move the directory away and restart the node"
+                    )
                 message = (
                     f"its disk belongs to cluster_id={cluster_id}, not to cluster_id="
-                    f"{self._identity.cluster_id}; restart it with an empty data directory"
+                    f"{self._identity.cluster_id}; {advice}"
                 )
                 yield Problem("foreign_node", node_id, message)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import functools
+import logging
 import ssl
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
@@ -34,6 +35,8 @@ _PAGE_KEY_COUNT = 500  # at most; fewer after a ResponseTooLargeError
 
 Post = Callable[[str, Json], Awaitable[Json]]  # sends a path and a body to one member
 
+logger = logging.getLogger(__name__)
+
 
 def _encode_value(key: str, value: bytes) -> bytes:
     """Prepend a format version and a checksum: etcd's database file has no checksums."""
@@ -41,18 +44,21 @@ def _encode_value(key: str, value: bytes) -> bytes:
     return bytes([_VALUE_FORMAT_VERSION]) + checksum + value
 
 
-def _decode_records(items: Sequence[Json]) -> dict[str, Record]:
+def _decode_records(items: Sequence[Json], skips_corrupt: bool) -> dict[str, Record]:
     records = {}
     for item in items:
         key = base64.b64decode(item.get("key", "")).decode(errors="replace")
         stored = base64.b64decode(item.get("value", ""))
         value = stored[_HEADER_BYTES:]
-        if stored != _encode_value(key, value):
+        if stored == _encode_value(key, value):
+            records[key] = Record(value, int(item.get("mod_revision", 0)))
+        elif skips_corrupt:
+            logger.warning("skipped etcd's corrupt value of key=%r", key)
+        else:
             raise UnavailableError(
                 f"etcd's value of key={key!r} is corrupt, or its format version is not "
                 f"{_VALUE_FORMAT_VERSION}"
             )
-        records[key] = Record(value, int(item.get("mod_revision", 0)))
     return records
 
 
@@ -132,7 +138,7 @@ def _get_next_key(items: Sequence[Json]) -> bytes:
     return base64.b64decode(items[-1]["key"]) + b"\0"
 
 
-async def run_transaction(post: Post, body: Json) -> TransactionResult:
+async def run_transaction(post: Post, body: Json, skips_corrupt: bool = False) -> TransactionResult:
     response = await post("kv/txn", body)
     succeeded, revision = response.get("succeeded", False), int(response["header"]["revision"])
     operations, items = body["success" if succeeded else "failure"], []
@@ -146,15 +152,21 @@ async def run_transaction(post: Post, body: Json) -> TransactionResult:
                 items += await read_range(post, start, read["range_end"], revision)
             except RequestRejectedError as error:  # The transaction itself has been applied.
                 raise UnavailableError(str(error)) from error
-    return TransactionResult(succeeded, revision, _decode_records(items))
+    return TransactionResult(succeeded, revision, _decode_records(items, skips_corrupt))
 
 
 class EtcdStore:
     """Implements `MetadataStore`. `get_endpoints` returns client URLs, the preferred one first."""
 
     def __init__(
-        self, get_endpoints: Callable[[], Sequence[str]], ssl_context: ssl.SSLContext
+        self,
+        get_endpoints: Callable[[], Sequence[str]],
+        ssl_context: ssl.SSLContext,
+        *,
+        skips_corrupt: bool = False,
     ) -> None:
+        """With `skips_corrupt`, reads omit the values that fail their checksum."""
+        self._skips_corrupt = skips_corrupt
         self._client = EtcdClient(get_endpoints, ssl_context)
         self._has_response_limit = False
         self._revision_check = RevisionCheck(self._client)
@@ -177,12 +189,12 @@ class EtcdStore:
             post = functools.partial(self._client.post_request, endpoint)
             if not self._has_response_limit:
                 try:
-                    return await run_transaction(post, body)
+                    return await run_transaction(post, body, self._skips_corrupt)
                 except ResponseTooLargeError:
                     self._has_response_limit = True
                     if not is_idempotent:
                         raise
-            return await run_transaction(post, _defer_reads(body))
+            return await run_transaction(post, _defer_reads(body), self._skips_corrupt)
 
         return await self._client.call_any_member(send_to_member, is_idempotent=is_idempotent)
 

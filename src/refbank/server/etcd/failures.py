@@ -15,18 +15,19 @@ FailureCause = Literal["signal", "environment", "version", "corruption", "unknow
 _MIN_RESTART_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS = 0.3, 10.0
 _MAX_MESSAGE_LENGTH = 300
 
+_RESOURCE_PATTERN = (
+    r"no space left on device|disk quota exceeded|file too large|too many open files"
+    r"|cannot allocate memory|out of memory|address already in use|permission denied"
+    r"|operation not permitted|read-only file system|file already locked"
+    r"|resource temporarily unavailable"
+)
 # In order of precedence: etcd also panics in its storage code when the machine is at fault.
 _CAUSE_PATTERNS: dict[FailureCause, str] = {
     "version": (
         r"invalid downgrade|cannot be downgraded|cannot downgrade|storage schema|storage version"
         r"|incompatible with current running cluster|flag provided but not defined"
     ),
-    "environment": (
-        r"no space left on device|disk quota exceeded|file too large|too many open files"
-        r"|cannot allocate memory|out of memory|address already in use|permission denied"
-        r"|operation not permitted|read-only file system|input/output error|file already locked"
-        r"|resource temporarily unavailable"
-    ),
+    "environment": _RESOURCE_PATTERN + r"|input/output error",
     "corruption": (
         r"corrupt|crc mismatch|checksum error|invalid database|version mismatch|unexpected eof"
         r"|file size too small|snapshot file doesn't exist|snapshot (?:not found|mismatch)"
@@ -85,6 +86,11 @@ def classify_exit(is_signaled: bool, lines: Sequence[str]) -> EtcdFailure:
     # Only the first goroutine is the one that failed.
     stack = "\ngoroutine ".join("\n".join(lines[start:]).split("\ngoroutine ")[:2])
     return EtcdFailure("corruption" if _STORAGE_PANIC_PATTERN.search(stack) else "unknown", message)
+
+
+def is_resource_error(error: OSError) -> bool:
+    """Search the message, since `shutil.Error` combines several errors and has no `errno`."""
+    return re.search(_RESOURCE_PATTERN, str(error), re.IGNORECASE) is not None
 
 
 def may_discard_directory(cause: FailureCause, *, holds_votes: bool) -> bool:

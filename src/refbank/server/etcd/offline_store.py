@@ -17,7 +17,9 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_identity
 from refbank.server.config import NodeConfig
+from refbank.server.etcd.failures import is_resource_error
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME, EtcdProcess, start_etcd
 from refbank.server.etcd.wal import list_wal_files
 from refbank.server.identity.label import (
@@ -29,7 +31,7 @@ from refbank.server.rejoin.state import EtcdOrigin
 from refbank.server.rejoin.stores import create_revision_marks, create_ssl_context
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import EtcdStore
-from refbank.storage.metadata import MetadataStore, TransactionResult
+from refbank.storage.metadata import MetadataStore, Record, TransactionResult
 from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
 from refbank.system.files import sync_directory, write_file_atomically
@@ -37,30 +39,54 @@ from refbank.system.files import sync_directory, write_file_atomically
 STORE_SNAPSHOT_PATH = "/internal/store-snapshot"
 RECOVERED_KEYS = (keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS, keys.FIRST_VERSION)
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
-_ETCD_START_TIMEOUT_SECONDS = 60.0
+ETCD_START_TIMEOUT_SECONDS = 60.0
 _ETCD_DATABASE_PATH = "member/snap/db"
 _SQLITE_SUFFIXES = ("-wal", "-shm")
 
 
-async def _wait_until_serving(etcd: EtcdProcess, store: MetadataStore) -> None:
+class HostFailureError(UnavailableError):
+    """The machine has caused the failure, so the store may be intact."""
+
+
+def _is_host_failure(error: Exception) -> bool:
+    return isinstance(error, HostFailureError) or (
+        isinstance(error, OSError) and is_resource_error(error)
+    )
+
+
+async def _wait_until_serving(
+    etcd: EtcdProcess, store: MetadataStore, timeout_seconds: float
+) -> None:
     async def wait_for_exit() -> None:
-        await etcd.wait_for_exit()
-        raise UnavailableError("etcd exited")
+        failure = await etcd.wait_for_exit()
+        error_type = (
+            UnavailableError if failure.cause in ("corruption", "unknown") else HostFailureError
+        )
+        raise error_type(f"etcd exited: {failure.message}")
 
     async def read_store() -> None:
         await store.read_cached([keys.EPOCH])
 
     try:
-        async with asyncio.timeout(_ETCD_START_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout_seconds):
             await run_until_first_ends(
                 wait_for_exit(), retry_until_available("starting etcd", read_store)
             )
     except TimeoutError:
-        raise UnavailableError(f"etcd did not start in {_ETCD_START_TIMEOUT_SECONDS} s") from None
+        raise UnavailableError(f"etcd did not start in {timeout_seconds} s") from None
 
 
 class OfflineStore:
-    def __init__(self, config: NodeConfig, work_directory: Path) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        work_directory: Path,
+        *,
+        skips_corrupt: bool = False,
+        start_timeout_seconds: float = ETCD_START_TIMEOUT_SECONDS,
+    ) -> None:
+        """With `skips_corrupt`, a read of etcd omits the values that fail their checksum."""
+        self._skips_corrupt, self._start_timeout_seconds = skips_corrupt, start_timeout_seconds
         self._config, self._work_directory = config, work_directory
         self._new_path = work_directory / "new"
         self._etcd_directory = config.data_directory / ETCD_DIRECTORY_NAME
@@ -83,9 +109,13 @@ class OfflineStore:
             etcd = await stack.enter_async_context(
                 start_etcd(config, path, self.etcd_origin, epoch, arguments)
             )
-            store = EtcdStore(lambda: [etcd.client_url], create_ssl_context(config))
+            store = EtcdStore(
+                lambda: [etcd.client_url],
+                create_ssl_context(config),
+                skips_corrupt=self._skips_corrupt,
+            )
             stack.push_async_callback(store.close)
-            await _wait_until_serving(etcd, store)
+            await _wait_until_serving(etcd, store, self._start_timeout_seconds)
             yield store
             await etcd.stop_gracefully()
 
@@ -113,10 +143,13 @@ class OfflineStore:
         Some releases of etcd then skip new log entries as already applied, so the read bypasses
         the log. Others exit, and are given the database alone.
         """
-        with contextlib.suppress(UnavailableError):
+        try:
             path = self._work_directory / "old"
             await asyncio.to_thread(shutil.copytree, self._etcd_directory, path)
             return await self._read_records(path)
+        except (UnavailableError, OSError) as error:
+            if _is_host_failure(error):  # The database alone can lack the log's newest entries.
+                raise
         path = self._work_directory / "old-database"
         (path / _ETCD_DATABASE_PATH).parent.mkdir(parents=True)
         shutil.copy(self._etcd_directory / _ETCD_DATABASE_PATH, path / _ETCD_DATABASE_PATH)
@@ -132,10 +165,16 @@ class OfflineStore:
         except OutdatedFileError:
             return _EMPTY_SNAPSHOT
         except (UnavailableError, OSError) as error:
+            if _is_host_failure(error):
+                raise HostFailureError(
+                    f"cannot read {path}: {error}. Correct that cause"
+                ) from error
             raise UnavailableError(
                 f"cannot read {path}: {error}. Choose another node, or move that path away to "
                 "recover without the list of credentials and the held uploads"
             ) from error
+        if self._skips_corrupt and (identity := decode_identity(result.records)):
+            result.records.setdefault(keys.CLUSTER_ID, Record(identity.cluster_id.encode(), 0))
         try:
             check_store_records(result.records, load_identity(self._config), str(path))
         except ForeignClusterError as error:
@@ -164,7 +203,18 @@ class OfflineStore:
             return await store.transact(reads=[keys.CATALOG])
 
 
-async def read_own_snapshot(config: NodeConfig) -> TransactionResult:
+async def read_own_snapshot(
+    config: NodeConfig,
+    *,
+    skips_corrupt: bool = False,
+    start_timeout_seconds: float = ETCD_START_TIMEOUT_SECONDS,
+) -> TransactionResult:
     """Read a copy of this node's etcd directory."""
     with tempfile.TemporaryDirectory(prefix="recovery-", dir=config.data_directory) as path:
-        return await OfflineStore(config, Path(path)).read_old_store()
+        store = OfflineStore(
+            config,
+            Path(path),
+            skips_corrupt=skips_corrupt,
+            start_timeout_seconds=start_timeout_seconds,
+        )
+        return await store.read_old_store()

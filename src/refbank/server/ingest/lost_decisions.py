@@ -12,13 +12,23 @@ from pathlib import Path
 import msgspec
 
 from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.part_type_ids import compute_current_generation, parse_generation
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_epoch, decode_part_type
+from refbank.server.cluster.catalog import (
+    Catalog,
+    decode_epoch,
+    decode_part_type,
+    decode_tombstones,
+)
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
-from refbank.server.etcd.offline_store import read_own_snapshot
+from refbank.server.etcd.offline_store import (
+    ETCD_START_TIMEOUT_SECONDS,
+    HostFailureError,
+    read_own_snapshot,
+)
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.wal import list_wal_files
 from refbank.server.ledger.held_uploads import (
@@ -31,6 +41,7 @@ from refbank.server.ledger.unmatched_retractions import decode_unmatched_retract
 from refbank.storage.metadata import Record
 
 _PREALLOCATED_LOG_BYTES = 2**27  # etcd allocates up to two log files at its start.
+_MAX_READ_ATTEMPT_COUNT = 4  # Each doubles the timeout for etcd's start.
 
 logger = logging.getLogger(__name__)
 
@@ -88,34 +99,61 @@ async def _copy_lost_removals(
     await asyncio.to_thread(archive.copies.write_entries, entries)
 
 
+def _find_part_type_id(
+    catalog: Catalog, name: str, old_records: Mapping[str, Record]
+) -> str | None:
+    """Return the ID to which the old store's decisions apply; None if it is deleted or replaced."""
+    current = catalog.part_types.get(name)
+    if old := decode_part_type(old_records, name):
+        part_type_id = old.part_type_id
+    else:  # Its record is corrupt, or the decisions await the name's next part type.
+        part_type_id = current.part_type_id if current else name
+        generation = compute_current_generation(decode_tombstones(old_records, name))
+        if generation != parse_generation(name, part_type_id):
+            return None
+    # Without `current`, the recovery has lost the part type, which may be created again.
+    is_replaced = current is not None and current.part_type_id != part_type_id
+    return None if is_replaced or part_type_id in catalog.tombstones else part_type_id
+
+
 class LostDecisions:
     def __init__(self, config: NodeConfig, coordinator: Coordinator, archives: Archives) -> None:
         self._config, self._coordinator, self._archives = config, coordinator, archives
-        self._completed_epoch = 0
+        self._completed_epoch = self._failed_read_count = 0
+
+    async def _read_old_records(self) -> Mapping[str, Record]:
+        """Return the intact records, or none if the directory is repeatedly unreadable."""
+        etcd_directory = self._config.data_directory / ETCD_DIRECTORY_NAME
+        with contextlib.suppress(OSError):  # The read reports a damaged directory.
+            await asyncio.to_thread(_check_free_space, etcd_directory)
+        while self._failed_read_count < _MAX_READ_ATTEMPT_COUNT:
+            timeout_seconds = ETCD_START_TIMEOUT_SECONDS * 2**self._failed_read_count
+            try:
+                snapshot = await read_own_snapshot(
+                    self._config, skips_corrupt=True, start_timeout_seconds=timeout_seconds
+                )
+            except HostFailureError:
+                raise
+            except RefbankError as error:
+                self._failed_read_count += 1
+                logger.warning("reading the old etcd directory failed: %s", error)
+            else:
+                return snapshot.records
+        logger.warning("the decisions in %s are not repeated", etcd_directory)
+        return {}
 
     async def repeat_decisions(self) -> None:
-        """Idempotent. A corrupt directory is skipped, but a lack of space raises."""
+        """Idempotent. Corrupt data is skipped, but a lack of resources raises."""
         await self._coordinator.refresh_catalog()
         catalog = self._coordinator.catalog
         if (epoch := catalog.position[0]) == self._completed_epoch:
             return
-        etcd_directory = self._config.data_directory / ETCD_DIRECTORY_NAME
-        with contextlib.suppress(OSError):  # The read reports a damaged directory.
-            await asyncio.to_thread(_check_free_space, etcd_directory)
-        try:
-            old_records = (await read_own_snapshot(self._config)).records
-        except RefbankError as error:
-            logger.warning("the decisions in the old etcd directory are not repeated: %s", error)
-            old_records = {}
+        old_records = await self._read_old_records()
         prefixes = (keys.REJECTED_UPLOADS, keys.DEFERRED_WITHDRAWALS, keys.UNMATCHED_RETRACTIONS)
         names = {key.split("/")[2] for key in old_records if key.startswith(prefixes)}
         for name in names if decode_epoch(old_records) < epoch else ():
-            old, current = decode_part_type(old_records, name), catalog.part_types.get(name)
-            if old is None or old.part_type_id in catalog.tombstones:
-                continue
-            # Without `current`, the recovery has lost the part type, which may be created again.
-            if current is None or current.part_type_id == old.part_type_id:
-                archive = await self._archives.open_directory(old.part_type_id)
+            if part_type_id := _find_part_type_id(catalog, name, old_records):
+                archive = await self._archives.open_directory(part_type_id)
                 await _repeat_rejections(archive, name, old_records)
                 await _copy_lost_removals(archive, name, old_records)
-        self._completed_epoch = epoch
+        self._completed_epoch, self._failed_read_count = epoch, 0

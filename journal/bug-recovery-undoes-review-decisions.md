@@ -23,9 +23,9 @@ uploads' withdrawals and unmatched retractions that the cluster lacks. `orphans 
 - A returning voter with 30 MB free could not copy its directory, took it for corrupt, and erased it. It now waits for
   the directory's size plus 128 MiB, and logs that.
 
-**Limit.** Decisions that no surviving store has are lost, also with an old SQLite file. A late voter does not bring
-back held uploads, withdrawn approvals or entries of the list of credentials. One corrupt value makes a whole store
-unreadable. A survivor of 0.4.0 that restarted without a quorum cannot be read, and erases its store unless it is
+**Limit.** Decisions that no surviving store has are lost, also with an old SQLite file. Later fixes cover a
+late voter's [held uploads](bug-returning-voter-loses-held-uploads.md) and
+[corrupt values](bug-returning-voter-erases-readable-store.md). A survivor of 0.4.0 that restarted without a quorum cannot be read, and erases its store unless it is
 upgraded before the recovered node starts.
 
 **Cost.** One read for each running voter, one for each stale voter of a recovered cluster, and the internal endpoint `/internal/store-snapshot`.

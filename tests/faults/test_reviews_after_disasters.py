@@ -131,9 +131,7 @@ def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor(
         if survivor_state == "stopped":
             log_path = cluster.get_log_path(2)
             wait_until(lambda: "deferred lost withdrawals" in log_path.read_text(), **limit)
-            assert hold_upload(client, rows[2], "held-2", **limit) == later_id
-        else:
-            assert credential in client.list_credentials(**limit)
+        assert credential in client.list_credentials(**limit)
 
         held = client.list_held_contributions("door", **limit)
         assert [item.contribution_id for item in held] == [held_id, later_id]

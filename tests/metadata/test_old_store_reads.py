@@ -41,7 +41,7 @@ def voter(create_cluster):
     """A stopped node whose store has RETRACTIONS, which a recovered cluster lacks."""
     cluster, catalog = create_cluster(1), SimpleNamespace(part_types={}, tombstones={})
     catalog.position, config = (5, 1), cluster.nodes[0].config
-    archives, entries = AsyncMock(), []
+    archives, entries = AsyncMock(list_stored_names=list), []
     archive = archives.open_directory.return_value
     archive.coordinator.transact.return_value.records = {}
     archive.copies.write_entries = entries.extend

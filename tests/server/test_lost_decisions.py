@@ -7,15 +7,21 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from refbank.banks.store import PartTypeStore
 from refbank.errors import UnavailableError
-from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.ledger import Withdrawal, compute_contribution_id
+from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.collection import GarbageCollector
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
 from refbank.server.ingest import lost_decisions
-from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ingest.reviews import Reviews
+from refbank.server.ingest.station_uploads import StationUploads
+from refbank.server.ledger.held_uploads import HeldEntry, write_held_blob
 from refbank.storage.metadata import Record, TransactionResult
+from refbank.vectors import compute_vectors_digest
 
 CONTRIBUTION_ID = "0" * 32
 
@@ -47,7 +53,9 @@ def create_voter(nodes, tmp_path, monkeypatch):
         read_snapshot = AsyncMock(return_value=TransactionResult(True, 1, records))
         monkeypatch.setattr(lost_decisions, "read_own_snapshot", read_snapshot)
         archives = Archives(tmp_path / "part-types", coordinator, None)
-        config = SimpleNamespace(data_directory=tmp_path)
+        fetcher = (await archives.open_archive("p")).fetcher
+        fetcher.local_sources, fetcher._list_sources = [nodes[0].blobs], lambda *_: []
+        config = SimpleNamespace(data_directory=tmp_path, metadata="etcd")
         return lost_decisions.LostDecisions(config, coordinator, archives)
 
     return create_decisions
@@ -89,12 +97,77 @@ async def test_a_voter_waits_for_the_space_to_read_its_directory(
     assert await nodes[0].read_record(key)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the held upload is lost"),
-    reason="a voter that returns after the recovery repeats only rejections and removals",
+@pytest.fixture
+def old_hold(nodes, create_rows, tmp_path):
+    """A held upload of `submit_rows(1)`, whose blob only the returning voter has."""
+    rows = create_rows(5, 1)
+    digest = compute_vectors_digest(rows)
+    contribution_id = compute_contribution_id("p", "s", digest)
+    review = msgspec.structs.replace(
+        create_held_entry("p").review, contribution_id=contribution_id, digest=digest
+    )
+    blobs = PartTypeStore(tmp_path / "part-types/p").blobs
+    nodes[0].archive.fetcher.local_sources.append(blobs)
+    entry = HeldEntry(review=review, blob=write_held_blob(blobs, contribution_id, rows))
+    key = keys.format_held_prefix("p") + contribution_id
+    return SimpleNamespace(review=review, entry=entry, key=key, blobs=blobs)
+
+
+async def test_a_returning_voter_restores_its_held_uploads(nodes, create_voter, old_hold):
+    contribution_id, node = old_hold.review.contribution_id, nodes[0]
+    withdrawal = Withdrawal(
+        contribution_id=contribution_id,
+        row_indices=(1,),
+        withdrawn_by="a",
+        reason="r",
+        withdrawn_at=0.0,
+    )
+    deferred_key = keys.format_deferred_withdrawals_key("p", contribution_id)
+    voter = await create_voter({old_hold.key: old_hold.entry, deferred_key: [withdrawal]})
+    await voter.repeat_decisions()
+    assert await node.read_record(old_hold.key), "the held upload is lost"
+    reviews = Reviews(node.archive, node.archive.coordinator, node.ingest)
+    await reviews.approve_contribution(contribution_id, "a")
+    record = await node.ingest.read_contribution(contribution_id)
+    assert [item.row_indices for item in record.withdrawals] == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "event", ["acknowledged", "published", "sequence used", "cancelled", "rejected", "blob lost"]
 )
-async def test_a_returning_voter_restores_its_held_uploads(nodes, create_voter):
-    key = keys.format_held_prefix("p") + CONTRIBUTION_ID
-    await (await create_voter({key: create_held_entry("p")})).repeat_decisions()
-    assert await nodes[0].read_record(key), "the held upload is lost"
+async def test_a_superseded_upload_is_not_held_again(nodes, create_voter, old_hold, event):
+    node, review = nodes[0], old_hold.review
+    if event == "cancelled":
+        await StationUploads(node.archive, node.ingest).cancel_sequence("s", 1)
+    elif event == "rejected":
+        key = keys.format_rejected_key("p", review.contribution_id)
+        await node.coordinator.transact(puts={key: msgspec.json.encode(old_hold.entry)})
+    elif event == "blob lost":
+        old_hold.blobs.delete(old_hold.entry.blob)
+    else:
+        seed, sequence = (2, 1) if event == "sequence used" else (1, 7)
+        await node.submit_rows(seed, sequence)
+    if event == "published":
+        await node.publish_version()
+    await (await create_voter({old_hold.key: old_hold.entry})).repeat_decisions()
+    assert not await node.read_record(old_hold.key)
+
+
+async def test_held_blobs_are_kept_until_the_old_store_is_read(nodes, create_voter, old_hold):
+    voter = await create_voter({old_hold.key: old_hold.entry})
+    nodes[0].is_admitted, collector = False, GarbageCollector(old_hold.blobs)
+    collector.is_suspended = voter.may_need_held_blobs
+    for version in (1, 2):
+        await collector.delete_unreferenced({old_hold.entry.blob}, version, version)
+    await voter.repeat_decisions()
+    assert await nodes[0].read_record(old_hold.key)
+    assert not voter.may_need_held_blobs()
+
+
+async def test_withdrawn_approvals_are_repeated(nodes, create_voter):
+    approval = Approval(batch_id=3, approved_at=1.0)
+    key = keys.format_withdrawn_approvals_prefix("p", "s") + "3"
+    await (await create_voter({key: approval})).repeat_decisions()
+    reviews = await StationUploads(nodes[0].archive, nodes[0].ingest).list_reviews("s")
+    assert reviews.withdrawn_approvals == [approval]
+    assert await nodes[0].read_record(keys.format_quota_key("p", "s"))

@@ -116,6 +116,8 @@ class Node:
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self._downloader
         )
+        decisions = LostDecisions(config, self.coordinator, self.archives)
+        self.archives.is_collection_suspended = decisions.may_need_held_blobs
         self.rejoin = (
             None
             if self._store is None
@@ -125,7 +127,7 @@ class Node:
                 self._store,
                 self.catalog.list_members,
                 self.archives.repair_all_blobs,
-                LostDecisions(config, self.coordinator, self.archives).repeat_decisions,
+                decisions.repeat_decisions,
                 lambda: self.disk.can_write,
             )
         )

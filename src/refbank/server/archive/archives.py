@@ -7,7 +7,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from refbank.banks.store import PartTypeStore
@@ -41,6 +41,7 @@ class Archives:
         self._verification_ended_at = 0.0
         self._deletion_lock = asyncio.Lock()
         self.retained_orphans: dict[str, list[Entry]] = {}  # by the ID of a deleted part type
+        self.is_collection_suspended: Callable[[], bool] = lambda: False
 
     async def open_archive(self, name: str) -> Archive:
         """Return the archive of an existing part type. Raises NotFoundError."""
@@ -66,6 +67,7 @@ class Archives:
             store = await asyncio.to_thread(create_store)
             coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
             archive = Archive(name, store, coordinator, self._downloader, part_type_id)
+            archive.collector.is_suspended = self.is_collection_suspended
             self._archives[part_type_id] = archive
 
         while (archive := self._archives.get(part_type_id)) is None or archive.name != name:

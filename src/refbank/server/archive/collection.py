@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from refbank.failpoints import trigger_failpoint
 from refbank.storage.blobs import BlobStore
@@ -27,6 +27,7 @@ class GarbageCollector:
         self._head_versions: dict[str, int] = {}  # the highest H of any write of each blob
         self._startup_version: int | None = None  # bounds H for writes before this process
         self._due_at = self._listing_seconds = 0.0
+        self.is_suspended: Callable[[], bool] = lambda: False
 
     @property
     def is_due(self) -> bool:
@@ -55,6 +56,8 @@ class GarbageCollector:
     ) -> None:
         """`unreferenced` was listed before `head_version` was read from a quorum, and no version
         up to `indexed_version` needs any of it."""
+        if self.is_suspended():
+            return
         if self._startup_version is None:
             self._startup_version = head_version
         async with self._lock:

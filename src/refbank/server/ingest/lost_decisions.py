@@ -16,6 +16,7 @@ from refbank.protocol.part_type_ids import compute_current_generation, parse_gen
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
+from refbank.server.cluster.administration import decode_credentials, restore_credential
 from refbank.server.cluster.catalog import (
     Catalog,
     decode_epoch,
@@ -31,6 +32,7 @@ from refbank.server.etcd.offline_store import (
 )
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.wal import list_wal_files
+from refbank.server.ingest.lost_holds import restore_holds
 from refbank.server.ledger.held_uploads import (
     HeldEntry,
     decode_deferred_withdrawals,
@@ -42,6 +44,13 @@ from refbank.storage.metadata import Record
 
 _PREALLOCATED_LOG_BYTES = 2**27  # etcd allocates up to two log files at its start.
 _MAX_READ_ATTEMPT_COUNT = 4  # Each doubles the timeout for etcd's start.
+_REPEATED_KEYS = (
+    keys.HELD_UPLOADS,
+    keys.REJECTED_UPLOADS,
+    keys.DEFERRED_WITHDRAWALS,
+    keys.WITHDRAWN_APPROVALS,
+    keys.UNMATCHED_RETRACTIONS,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +108,26 @@ async def _copy_lost_removals(
     await asyncio.to_thread(archive.copies.write_entries, entries)
 
 
+async def _repeat_withdrawn_approvals(
+    archive: Archive, name: str, old_records: Mapping[str, Record]
+) -> None:
+    prefix = f"{keys.WITHDRAWN_APPROVALS}{name}/"
+    current = await archive.coordinator.transact(reads=[prefix])
+    for key, record in sorted(old_records.items(), key=lambda item: item[1].revision):
+        if key.startswith(prefix) and key not in current.records:
+            quota_key = keys.format_quota_key(name, key.split("/")[3])
+            await archive.coordinator.transact(
+                conditions={key: 0}, puts={key: record.value, quota_key: b"1"}
+            )
+
+
+async def _restore_credentials(coordinator: Coordinator, old_records: Mapping[str, Record]) -> None:
+    current = await coordinator.transact(reads=[keys.CREDENTIALS])
+    for credential in decode_credentials(old_records):
+        if keys.CREDENTIALS + credential.credential_id not in current.records:
+            await restore_credential(coordinator, credential)
+
+
 def _find_part_type_id(
     catalog: Catalog, name: str, old_records: Mapping[str, Record]
 ) -> str | None:
@@ -120,6 +149,16 @@ class LostDecisions:
     def __init__(self, config: NodeConfig, coordinator: Coordinator, archives: Archives) -> None:
         self._config, self._coordinator, self._archives = config, coordinator, archives
         self._completed_epoch = self._failed_read_count = 0
+
+    def may_need_held_blobs(self) -> bool:
+        """Return whether `repeat_decisions` may yet hold an upload that the cluster lacks."""
+        peers = self._coordinator.peers
+        return (
+            self._config.metadata == "etcd"
+            and peers.member.is_voter
+            and self._coordinator.catalog.position[0] != self._completed_epoch
+            and not peers.list_admitted([peers.member])
+        )
 
     async def _read_old_records(self) -> Mapping[str, Record]:
         """Return the intact records, or none if the directory is repeatedly unreadable."""
@@ -149,11 +188,15 @@ class LostDecisions:
         if (epoch := catalog.position[0]) == self._completed_epoch:
             return
         old_records = await self._read_old_records()
-        prefixes = (keys.REJECTED_UPLOADS, keys.DEFERRED_WITHDRAWALS, keys.UNMATCHED_RETRACTIONS)
-        names = {key.split("/")[2] for key in old_records if key.startswith(prefixes)}
-        for name in names if decode_epoch(old_records) < epoch else ():
+        if decode_epoch(old_records) >= epoch:
+            old_records = {}
+        for name in {key.split("/")[2] for key in old_records if key.startswith(_REPEATED_KEYS)}:
             if part_type_id := _find_part_type_id(catalog, name, old_records):
                 archive = await self._archives.open_directory(part_type_id)
                 await _repeat_rejections(archive, name, old_records)
                 await _copy_lost_removals(archive, name, old_records)
+                await _repeat_withdrawn_approvals(archive, name, old_records)
+                if name in self._archives.list_stored_names():
+                    await restore_holds(archive, old_records)
+        await _restore_credentials(self._coordinator, old_records)
         self._completed_epoch, self._failed_read_count = epoch, 0

@@ -65,7 +65,7 @@ async def _append_removals(
     return True
 
 
-async def _defer_removals(
+async def defer_removals(
     coordinator: Coordinator,
     name: str,
     snapshot: TransactionResult,
@@ -137,7 +137,7 @@ async def _record_removals(
         matched = [item for item in due if get_contribution_id(item) not in absent_ids]
         unmatched = [item for item in due if get_contribution_id(item) in absent_ids]
         is_current = await _append_removals(archive, ingest, snapshot, matched)
-        if is_current and await _defer_removals(
+        if is_current and await defer_removals(
             archive.coordinator, name, snapshot, unmatched, requires_all=requires_all
         ):
             return
@@ -173,9 +173,7 @@ class OrphanedRemovals:
             snapshot = await self._coordinator.transact(reads=[*named_keys, *_list_prefixes(name)])
             if keys.PART_TYPES + name in snapshot.records:
                 break
-            if await _defer_removals(
-                self._coordinator, name, snapshot, removals, requires_all=True
-            ):
+            if await defer_removals(self._coordinator, name, snapshot, removals, requires_all=True):
                 return
         archive = await self._archives.open_archive(name)
         await _record_removals(archive, self._create_ingest(archive), removals, requires_all=True)

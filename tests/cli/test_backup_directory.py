@@ -76,6 +76,16 @@ def test_a_backup_is_refused_during_a_restore(cli, client, create_rows, monkeypa
     cli.read_text("backup", "backup", "--prune-deleted")
 
 
+def test_another_user_creates_no_lock_file_in_a_backup(tmp_path, monkeypatch):
+    """The backup's owner could not open that file."""
+    (directory := tmp_path / "copy").mkdir()
+    monkeypatch.setattr("os.geteuid", lambda: directory.stat().st_uid + 1)
+    with lock_backup(directory, is_shared=True):
+        assert list(directory.iterdir()) == []
+    with lock_backup(directory), pytest.raises(ConflictError):
+        lock_backup(directory, is_shared=True).__enter__()
+
+
 def test_restore_creates_nothing_in_a_mistyped_directory(cli):
     Path("empty").mkdir()
     for directory in ("empty", "empty/absent"):

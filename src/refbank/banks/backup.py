@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import itertools
+import os
 import shutil
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
 import msgspec
 
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import PendingRemovals, Retraction
@@ -21,6 +22,8 @@ from refbank.protocol.part_type_ids import parse_generation
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
 from refbank.system.files import (
+    LOCK_FILE_NAME,
+    check_file_owner,
     lock_directory,
     lock_directory_for_reading,
     read_checked_file,
@@ -87,6 +90,11 @@ def lock_backup(directory: Path, *, is_shared: bool = False) -> AbstractContextM
     """Exclude a concurrent backup, which deletes superseded blobs. Restores pass `is_shared`."""
     owner = "backup or restore"
     if is_shared:
+        try:
+            check_file_owner(directory)
+        except ConflictError:  # Its owner could not open a lock file that this user creates.
+            if not os.path.exists(directory / LOCK_FILE_NAME):
+                return nullcontext()
         return lock_directory_for_reading(directory, owner)
     return lock_directory(directory, owner, uses_file=True)  # Backups are often on NFS.
 

@@ -18,3 +18,7 @@ withdrawn. Matching approvals of any station could remove another station's rows
 
 **Test.** `test_a_lost_withdrawal_applies_to_a_resend_under_another_id` in
 tests/station/test_restores.py.
+
+**A withdrawal that names only rows** still escaped if it was presented after the resend, as a tester read. The station
+now finds those rows in the resend by their fingerprints, and withdraws them there. Test:
+`test_a_lost_row_withdrawal_applies_to_an_earlier_resend_under_another_id`.

@@ -270,6 +270,26 @@ class BatchWithdrawals:
                 if batch_id is None or others:
                     self._record_rows(digest, item, others)
 
+    def _list_resent_withdrawals(self) -> dict[str, set[Withdrawal]]:
+        """Translate the row withdrawals of lost uploads to the subsets that were resent instead."""
+        withdrawals, resent = list_row_withdrawals(self._database), dict[str, set[Withdrawal]]()
+        entries = self._outbox.list_entries() if withdrawals else []
+        by_digest = {entry.digest: entry for entry in entries}
+        for entry in (entry for entry in entries if entry.digest in self._ledger.records):
+            for digest in withdrawals.keys() & by_digest.keys() & {*entry.superset_digests}:
+                for item in withdrawals[digest]:
+                    fingerprints, _ = self._find_rows(item, by_digest[digest])
+                    is_withdrawn = np.isin(self._read_uploaded_rows(entry)[0], fingerprints)
+                    if indices := tuple(np.flatnonzero(is_withdrawn).tolist()):
+                        translated = msgspec.structs.replace(
+                            item,
+                            contribution_id=self._ledger.compute_id(entry.digest),
+                            row_indices=indices,
+                            approval=None,
+                        )
+                        resent.setdefault(entry.digest, set()).add(translated)
+        return resent
+
     def _may_send(self, key: Hashable) -> bool:
         return not self._is_cluster_unavailable and key not in self._overloaded_keys
 
@@ -303,7 +323,11 @@ class BatchWithdrawals:
                 with self._record_failure(batch_id):
                     self._send_withdrawal(batch_id, due)
                     has_sent = True
-        known = _merge_withdrawals(self._log.withdrawals, list_row_withdrawals(self._database))
+        known = _merge_withdrawals(
+            self._log.withdrawals,
+            list_row_withdrawals(self._database),
+            self._list_resent_withdrawals(),
+        )
         bank, records = self._bank, self._ledger.records
         for digest in known.keys() & records.keys():
             for item in known[digest]:

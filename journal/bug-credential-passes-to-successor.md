@@ -31,3 +31,8 @@ A deletion's time is now a whole number of milliseconds, from which the restore 
 1 in 4,000 deletions by 0.4.0 has such a time too; after a restore, tokens limited to that name are then
 refused, and must be issued again. Setting the field always would do that to every such deletion, and
 refusing the old command would stop scheduled backups.
+
+**Open.** If a restore or recovery lacks a name's first part type, and the second is created with `--part-type-id`, a kept
+token for the first reaches it. Refusing every token of an earlier generation would also refuse those that were issued
+for the second one by 0.4.0, or between the restore and the creation, which have the same claims.
+`test_a_token_for_a_lost_first_part_type_does_not_reach_the_second` is an expected failure.

@@ -27,6 +27,10 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A reader gets the rows of a retracted contribution | Read: as `openapi.json` says. A reader can export the versions that had those rows |
 | Shards of failed backups stay until a run succeeds | Read: true, but the command fails loudly, and the previous backup stays usable |
 | A new node under libfaketime was not up after 240 s | Seen again. The node had exited, since running `etcd --version` failed with EINVAL under that library. No hang |
+| A node whose addition a recovery lost never has its orphans listed | Read: it is no member, like a removed one, and erases nothing by that. The manual's procedure for a removed node names this case |
+| A second recovery restores the orphans of a node that has not searched its disk since the first | Read: intended. They are acknowledged, and return with their recorded removals. Rejected ones [did too](bug-second-recovery-publishes-rejected-orphan.md) |
+| An orphan that is restored, lost and restored again stays in a stopped node's `entries/undecided` | Read: a third recovery takes it from the store's tail or the history. Otherwise it is an orphan again, and keeps its copies |
+| In a cluster that 0.4.0 restored, a new part type gets ledger format 3 while a node of 0.4.0 is down | Read: true. That node cannot catch up until it is upgraded, and loses nothing. It is [the same choice](bug-old-node-fails-orphans-list.md), and the same expected failure |
 
 ## Interruptions
 

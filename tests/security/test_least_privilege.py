@@ -24,6 +24,7 @@ from refbank.protocol.part_type_ids import create_part_type_id, ends_access
 from refbank.protocol.scores import ScoreQuery, ShardRequest
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import request_shard_scores
+from refbank.server.cluster.catalog import Catalog
 from refbank.server.config import read_node_config
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -109,6 +110,19 @@ def test_generations_whose_access_a_deletion_ends(ends_credentials, current_gene
     )
     current = SimpleNamespace(name="a", part_type_id=create_part_type_id("a", current_generation))
     assert [issued for issued in (1, 2, 3) if ends_access(tombstone, issued, current)] == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no record of the first part type's deletion remains"
+)
+def test_a_token_for_a_lost_first_part_type_does_not_reach_the_second(tmp_path):
+    """A restore lacks the first one, and the second is created again with its ID."""
+    catalog, credential = (
+        Catalog(tmp_path / "catalog", ()),
+        create_credential("station", "s", ["a"]),
+    )
+    catalog.part_types["a"] = SimpleNamespace(name="a", part_type_id=create_part_type_id("a", 2))
+    assert catalog.limit_credential(credential).part_types == ()
 
 
 def test_a_plants_node_gets_only_a_stations_scoring_token(tmp_path, create_rows):

@@ -207,3 +207,10 @@ async def test_a_former_archive_is_no_cache_before_its_search_for_orphans(nodes,
     assert archives.list_cached_names() == []
     copies.mark_initialized(5)
     assert archives.list_cached_names() == ["p"]
+
+
+async def test_a_second_recovery_leaves_a_rejected_orphan_out_of_the_ledger(nodes):
+    """The node has not searched its disk since the first recovery."""
+    assert not await recover_orphan(
+        nodes[0], {keys.format_rejected_key("p", CONTRIBUTION_ID): b"{}"}
+    )

@@ -28,6 +28,7 @@ from refbank.server.archive.entry_copies import (
     get_entry_key,
     read_all_copies,
 )
+from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, Head
 from refbank.server.cluster.peers import Peers
 from refbank.server.ingest.orphans import read_upload
@@ -245,6 +246,12 @@ class TailRecovery:
             copies = [e for r in (*replies, own_copies) for e in r.entries.get(part_type_id, ())]
             # A restored or resent contribution has the same ID, but is another entry.
             undecided = {e for r in replies for e in r.undecided.get(part_type_id, ())}
+            undecided.update(  # `orphans restore` refuses these too.
+                e
+                for e in copies
+                if isinstance(e, Contribution)
+                and keys.format_rejected_key(name, e.receipt.contribution_id) in old_records
+            )
             undecided_ids.update(map(get_contribution_id, undecided))
             copies = [entry for entry in copies if entry not in undecided]
             entries = order_entries(Tail.decode(old_records, name).list_entries(), copies)

@@ -32,7 +32,7 @@ from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
-from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
+from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.catalog import (
@@ -65,6 +65,7 @@ from refbank.server.identity.label import (
 )
 from refbank.server.identity.poller import IdentityPoller, create_node_transport
 from refbank.server.identity.store import check_store_records, confine_store
+from refbank.server.ingest.lost_decisions import find_part_type_id, list_lost_removals
 from refbank.server.keyring import derive_scorer_credential
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.server.rejoin.progress import Progress
@@ -305,6 +306,17 @@ class _Recovery:
         finally:
             heartbeats.cancel()
 
+    def _copy_own_withdrawals(
+        self, own_records: Mapping[str, Record], old_records: Mapping[str, Record]
+    ) -> None:
+        """Keep those that the merged `old_records` lack as orphans, as a returning voter does."""
+        directory = self._config.data_directory / PART_TYPES_DIRECTORY_NAME
+        prefix = keys.DEFERRED_WITHDRAWALS
+        for name in {key.split("/")[2] for key in own_records if key.startswith(prefix)}:
+            if part_type_id := find_part_type_id(self._catalog, name, own_records):
+                removals = list_lost_removals(name, own_records, old_records)
+                EntryCopies(directory / part_type_id).write_entries(removals)
+
     def _create_credential_values(
         self, old_records: Mapping[str, Record], lost_node_ids: Collection[str]
     ) -> dict[str, bytes]:
@@ -355,6 +367,8 @@ class _Recovery:
             filter(None, snapshots.values()), self._catalog.tombstones.values()
         )
         tails = await self._recover_tails(old_records)
+        if own_snapshot := snapshots[self._config.node_id]:
+            self._copy_own_withdrawals(own_snapshot.records, old_records)
         next_versions = [
             max(
                 head.next_version,

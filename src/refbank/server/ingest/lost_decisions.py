@@ -87,13 +87,11 @@ async def _repeat_rejections(
             logger.warning("repeated the rejection of contribution_id=%s", review.contribution_id)
 
 
-async def _copy_lost_removals(
-    archive: Archive, name: str, old_records: Mapping[str, Record]
-) -> None:
-    """As entry copies they are orphans, which the node repeats once it is admitted."""
+def list_lost_removals(
+    name: str, old_records: Mapping[str, Record], records: Mapping[str, Record]
+) -> list[Entry]:
+    """Return the unmatched retractions and deferred withdrawals that only `old_records` has."""
     prefix = keys.format_deferred_withdrawals_key(name, "")
-    reads = [prefix, keys.format_unmatched_key(name, ""), keys.format_rejected_key(name, "")]
-    records = (await archive.coordinator.transact(reads=reads)).records
     entries: list[Entry] = [
         item
         for item in decode_unmatched_retractions(old_records, name)
@@ -105,6 +103,17 @@ async def _copy_lost_removals(
             row_indices = {index for item in recorded for index in item.row_indices}
             old = decode_deferred_withdrawals(old_records, name, contribution_id)
             entries += [item for item in old if not row_indices.issuperset(item.row_indices)]
+    return entries
+
+
+async def _copy_lost_removals(
+    archive: Archive, name: str, old_records: Mapping[str, Record]
+) -> None:
+    """As entry copies they are orphans, which the node repeats once it is admitted."""
+    prefix = keys.format_deferred_withdrawals_key(name, "")
+    reads = [prefix, keys.format_unmatched_key(name, ""), keys.format_rejected_key(name, "")]
+    records = (await archive.coordinator.transact(reads=reads)).records
+    entries = list_lost_removals(name, old_records, records)
     await asyncio.to_thread(archive.copies.write_entries, entries)
 
 
@@ -128,9 +137,7 @@ async def _restore_credentials(coordinator: Coordinator, old_records: Mapping[st
             await restore_credential(coordinator, credential)
 
 
-def _find_part_type_id(
-    catalog: Catalog, name: str, old_records: Mapping[str, Record]
-) -> str | None:
+def find_part_type_id(catalog: Catalog, name: str, old_records: Mapping[str, Record]) -> str | None:
     """Return the ID to which the old store's decisions apply; None if it is deleted or replaced."""
     current = catalog.part_types.get(name)
     if old := decode_part_type(old_records, name):
@@ -191,7 +198,7 @@ class LostDecisions:
         if decode_epoch(old_records) >= epoch:
             old_records = {}
         for name in {key.split("/")[2] for key in old_records if key.startswith(_REPEATED_KEYS)}:
-            if part_type_id := _find_part_type_id(catalog, name, old_records):
+            if part_type_id := find_part_type_id(catalog, name, old_records):
                 archive = await self._archives.open_directory(part_type_id)
                 await _repeat_rejections(archive, name, old_records)
                 await _copy_lost_removals(archive, name, old_records)

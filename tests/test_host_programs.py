@@ -106,7 +106,7 @@ def test_stations_work_in_and_beside_a_worker_that_was_forked_while_locks_were_h
         is_held, is_forked = threading.Event(), threading.Event()
 
         def hold_locks():
-            with local_scorer._gate._lock, station._sync_lock, client._lock:
+            with local_scorer._gate._lock, station._sync_lock:
                 with global_compiler_lock:
                     is_held.set()
                     time.sleep(0.3)

@@ -36,11 +36,13 @@ def _make_blocking(
         options = {name: copy_tensors_to_host(value) for name, value in kwargs.items()}
         future = self.submit_call(lambda client: method(client, *values, **options))
         try:
+            self._waiting_thread_ids.add(threading.get_ident())
             return future.result()
         except CancelledError:
             raise UnavailableError("this Client was closed during the call") from None
         finally:
             future.cancel()
+            self._waiting_thread_ids.discard(threading.get_ident())
 
     return call_method
 
@@ -77,7 +79,7 @@ class Client:
     ) -> None:
         self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
         self._token, self._process_id = token.strip(), os.getpid()
-        self._lock = threading.Lock()
+        self._waiting_thread_ids: set[int] = set()
         self._loop = create_event_loop()
         self._thread = threading.Thread(
             target=_run_event_loop,
@@ -102,9 +104,10 @@ class Client:
     def close(self) -> None:
         if os.getpid() != self._process_id:  # The parent process still uses the connections.
             return
-        with self._lock:
-            self._finalizer()
-        self._thread.join()
+        self._finalizer()
+        # A signal handler's thread may hold the lock of a future that the event loop must finish.
+        if threading.get_ident() not in self._waiting_thread_ids:
+            self._thread.join()
 
     def _check_open(self) -> None:
         if os.getpid() != self._process_id:
@@ -113,11 +116,21 @@ class Client:
             raise InvalidInputError("this Client is closed")
 
     def submit_call(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> Future[T]:
-        """Start `call` on the client's event loop. Closing the client cancels it."""
-        self._check_open()  # A forked child may have inherited the lock while it was held.
-        with self._lock:
+        """Start `call` on the client's event loop. Closing the client cancels it.
+
+        It takes no lock, since a signal handler that calls `close` can interrupt it.
+        """
+        self._check_open()
+        coroutine = call(self._async_client)
+        try:
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        except RuntimeError:  # The event loop has been closed since the check.
+            coroutine.close()
             self._check_open()
-            return asyncio.run_coroutine_threadsafe(call(self._async_client), self._loop)
+            raise
+        if not self._finalizer.alive:  # The event loop may have stopped before the call.
+            future.cancel()
+        return future
 
     # These send no request and skip the event loop, since each verdict of a Station calls them.
 

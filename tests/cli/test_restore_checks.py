@@ -125,3 +125,29 @@ def test_a_corrupt_blob_is_refused_before_any_change(cli, client):
             assert cluster.create_client().list_part_types() == []
         cli.read_text(*arguments, "--skip", "door")
         assert [item.name for item in cluster.create_client().list_part_types()] == ["hood"]
+
+
+def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_name(
+    cli, client, create_rows
+):
+    def publish_rows(target, seed):
+        receipt = target.submit_contribution(
+            "door", create_rows(10, seed), station_id="s", sequence=seed, skip_review=True
+        )
+        target.wait_until_published(receipt)
+        return receipt.contribution_id
+
+    cli.read_text("backup", "backup")
+    client.delete_part_type("door")
+    part_type_id = client.create_part_type("door", 16, 1000).part_type_id
+    publish_rows(client, 1)
+    client.retract_contribution("door", publish_rows(client, 2), reason="a scratch")
+    with LocalCluster("second", 1) as cluster:
+        options = ("--old-data-directory", "old/nodes/node-0/data", "--skip", "door")
+        cli.read_text("restore", "backup", *options, "-c", cluster.client_config_path)
+        restored = cluster.create_client()
+        options = ("--dimension", 16, "--capacity", 1000, "--part-type-id", part_type_id)
+        cli.read_text("part-type", "create", "door", *options, "-c", cluster.client_config_path)
+        for seed in (1, 2):
+            publish_rows(restored, seed)
+        np.testing.assert_array_equal(restored.export_vectors("door"), create_rows(10, 1))

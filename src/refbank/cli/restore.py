@@ -278,7 +278,10 @@ def run_restore_command(
         stored_index = read_index_with_warning(directory)
         index = undelete_entries(stored_index, undelete or (), skip or ())
         undeleted_entries = [e for e in index.entries if e not in stored_index.entries]
-        index = add_old_removals(index, old_data_directory or (), skip or ())
+        skipped_ids = [
+            e.part_type.part_type_id for e in stored_index.entries if e not in index.entries
+        ]
+        index = add_old_removals(index, old_data_directory or (), skipped_ids)
         identity = client.fetch_cluster_identity()
         if index.cluster and index.cluster.cluster_id == identity.cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")

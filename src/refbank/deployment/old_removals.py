@@ -92,7 +92,7 @@ def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
 
 
 def add_old_removals(
-    index: BackupIndex, data_directories: Sequence[Path], skipped_names: Collection[str]
+    index: BackupIndex, data_directories: Sequence[Path], skipped_ids: Collection[str]
 ) -> BackupIndex:
     """Return `index` with the directories' removals, and their tombstones of other part types.
 
@@ -105,8 +105,16 @@ def add_old_removals(
     entries = {entry.part_type.name: entry for entry in index.entries}
     for catalog in catalogs.values():
         for name, part_type in catalog.part_types.items():
-            if part_type.part_type_id not in tombstones and name not in skipped_names:
-                entries.setdefault(name, BackupEntry(part_type=part_type, version=0, digest=None))
+            if (part_type_id := part_type.part_type_id) in (*tombstones, *skipped_ids):
+                continue
+            entries.setdefault(name, BackupEntry(part_type=part_type, version=0, digest=None))
+            if entries[name].part_type.part_type_id != part_type_id:
+                logger.warning(
+                    "part_type_id=%r has reused a name of the backup, so its removals are not "
+                    "kept; to continue it instead, restore with --skip %s",
+                    part_type_id,
+                    name,
+                )
     for path, catalog in catalogs.items():
         entries = {name: _add_removals(entry, catalog, path) for name, entry in entries.items()}
     for name, entry in entries.items() if catalogs else ():

@@ -74,3 +74,9 @@ copies of the product:
 - **A false alarm.** When calibration began to send stacked parts, the recorder stored them
   unflattened, and 8 runs reported a wrong number of distances. The saved histories passed once
   flattened, with every distance checked; none was run again.
+
+**A bank of a million rows.** At `--bank-scale 1000` (1,000,000 x 64 and 400,000 x 24 rows), three etcd nodes went
+through `kill_merger`, `partition_minority`, `kill_all` and `empty_disks` (4d590a8, seed 401). The 51 versions,
+4,410 scores and 292 acknowledged writes had no violation, and the slowest publication took 37 s. The faults took
+2 minutes, and the audit and check at most 18 on four cores. An earlier run got through ten faults, one of them a
+restore, but its check was ended after two CPU-hours, so it has no verdict.

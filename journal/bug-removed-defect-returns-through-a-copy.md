@@ -42,6 +42,6 @@ each removal, and 0.9 s on each upload of 16,416 rows. No format changed.
 **What remains.** An image that differs as much as rare normal patches do is not held: the cluster
 sees the same distances in both cases. Neither is a copy that was acknowledged before the removal,
 or one that arrives while the part type has fewer than 16 live rows. Of a large retraction, only the
-first rows of each contribution are read, 32 MiB in all.
+first rows of each contribution are read, 32 MiB and 131,072 rows in all.
 
 **Tests.** `tests/server/test_removed_copies.py`, with the distant image as an expected failure.

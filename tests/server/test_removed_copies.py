@@ -155,3 +155,15 @@ def test_ordinary_rows_of_a_large_upload_are_not_compared_with_all_removed_rows(
     assert np.array_equal(removed.find_copies(UPLOAD, uploaded_rows, rows[:0]).rows, DEFECT)
     distance_count = sum(len(call.args[0]) * len(call.args[1]) for call in spy.call_args_list)
     assert distance_count < len(uploaded_rows) * len(rows) / 4
+
+
+@pytest.mark.parametrize("dimension", [1, 4])
+def test_few_dimensions_do_not_multiply_the_removed_rows_that_are_searched(dimension):
+    def count_read_rows(dimension):
+        rng = np.random.default_rng(0)
+        read_vectors = Mock(side_effect=lambda ids: np.zeros((len(ids), dimension), np.float32))
+        live_sample = rng.standard_normal((100, dimension), np.float32)
+        RemovedRows([Removal("a", range(2**21), True)], read_vectors, live_sample)
+        return len(read_vectors.call_args.args[0])
+
+    assert 0 < count_read_rows(dimension) <= count_read_rows(64)

@@ -15,6 +15,7 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 MAX_REMOVAL_COUNT = 1024  # of withdrawals, and of retractions: the newest ones are compared
 _MAX_READ_BYTES = 32 * 2**20
+_MAX_READ_ROW_COUNT = 2**17  # A row's search takes about as long with any few dimensions.
 _MAX_ROW_COUNT = 4096  # that each upload is compared with
 _FILTER_ROW_COUNT = 256
 
@@ -66,7 +67,7 @@ class RemovedRows:
         self._rule = CopyRule.fit(live_sample)
         self.has_rule = self._rule != CopyRule()  # False while there are too few live rows
         # A summary is in farthest-first order, so its first rows include its outliers.
-        budget = _MAX_READ_BYTES // (4 * live_sample.shape[1])
+        budget = min(_MAX_READ_BYTES // (4 * live_sample.shape[1]), _MAX_READ_ROW_COUNT)
         counts = _share_budget([len(item.vector_ids) for item in removals], budget)
         owners = np.repeat(np.arange(len(removals)), counts)
         parts = [item.vector_ids[:count] for item, count in zip(removals, counts, strict=True)]

@@ -3,6 +3,7 @@
 import errno
 import io
 import json
+import os
 
 import pytest
 
@@ -66,3 +67,12 @@ def test_a_failed_export_keeps_the_previous_files(
         (tmp_path / name).write_bytes(content)
     admin_cli.read_error("export", "published", "rows.npy", "--vector-ids", "ids.npy")
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == previous
+
+
+def test_a_failing_second_path_of_an_export_keeps_a_mounted_first_file(
+    admin_cli, published_bank, tmp_path, monkeypatch
+):
+    (path := tmp_path / "rows.npy").write_bytes(b"old rows")
+    monkeypatch.setattr(os.path, "ismount", lambda target: target == path.resolve())
+    admin_cli.read_error("export", "published", "rows.npy", "--vector-ids", "missing/ids.npy")
+    assert path.read_bytes() == b"old rows"

@@ -20,7 +20,7 @@ from refbank.cli.foreign_formats import describe_archive, describe_file
 from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.npy import decode_array, encode_array
-from refbank.system.files import check_suffix, open_private_file
+from refbank.system.files import check_suffix, is_overwritten_in_place, open_private_file
 from refbank.vectors import Vectors, convert_to_rows
 
 ArrayOption = Annotated[
@@ -137,7 +137,7 @@ def check_array_paths(output_paths: Sequence[Path | None], input_path: Path | No
 def write_arrays(arrays: dict[Path, NDArray[Any]]) -> None:
     """Write each array for its owner alone. No file is replaced before all are written."""
     with contextlib.ExitStack() as stack:
-        for path, array in arrays.items():
+        for path in sorted(arrays, key=is_overwritten_in_place):
             file = stack.enter_context(open_private_file(path))
-            file.writelines(encode_array(array))
+            file.writelines(encode_array(arrays[path]))
             file.flush()

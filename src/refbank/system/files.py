@@ -203,6 +203,11 @@ def _is_replaceable(path: Path) -> bool:
     return not target.exists() or (is_plain_file and os.access(target, os.W_OK))
 
 
+def is_overwritten_in_place(path: Path) -> bool:
+    """Return whether opening `path` with `open_private_file` truncates an existing file."""
+    return not _is_replaceable(path) and path.is_file() and os.access(path, os.W_OK)
+
+
 @contextlib.contextmanager
 def open_private_file(path: Path, *, is_spooled: bool = False) -> Iterator[BinaryIO]:
     """Open an output `path`, which may be a pipe or a device, for its owner alone.

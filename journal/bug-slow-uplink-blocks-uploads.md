@@ -33,3 +33,9 @@ minimum rate. The kernel's send buffer had grown to 4 MiB, so one write waited o
 moved. `TCP_NOTSENT_LOWAT` now limits unsent bytes to 128 KiB. On a busy machine, the median export of
 31 MiB over loopback rose from 64 to 89 ms. A proxy that itself buffers megabytes can still hide the
 progress. Test: `tests/server/test_slow_readers.py`.
+
+**One broken connection failed a slow download,** as a tester had read in the code. Through a proxy at
+200 kB/s that cut the connection once after 9 of 12 MB, an export timed out while its second attempt
+advanced, since that had 30 s to overtake the first. Any progress of a download's first three attempts now
+restarts the timeout. A link that always breaks therefore fails later. An upload keeps its rule, since the
+next sync repeats it. Test: `test_a_slow_download_outlasts_a_few_broken_connections`.

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -64,3 +65,24 @@ def test_a_long_list_arrives_on_a_slow_link(run_in_virtual_time, monkeypatch, do
     client = create_slow_client(monkeypatch, body, has_stall=False)
     bank = SimpleNamespace(client=client, part_type="door", timeout_seconds=30)
     assert list(run_in_virtual_time(download(bank))) == list(range(id_count))
+
+
+@pytest.mark.parametrize(("failure_count", "is_complete"), [(2, True), (10**6, False)])
+def test_a_slow_download_outlasts_a_few_broken_connections(
+    run_in_virtual_time, monkeypatch, failure_count, is_complete
+):
+    body, attempt_indices = b"".join(encode_array(np.arange(1000))), itertools.count()
+
+    async def receive_slowly():
+        has_failure = next(attempt_indices) < failure_count
+        for start in range(0, len(body), 100):
+            await asyncio.sleep(1)
+            if has_failure and start == 6000:
+                raise errors.UnavailableError("the connection is reset")
+            yield body[start : start + 100]
+
+    client = create_slow_client(monkeypatch, body, has_stall=False)
+    response = SimpleNamespace(headers={}, content=SimpleNamespace(iter_any=receive_slowly))
+    client._connection.transport.open_response = lambda *_, **__: contextlib.nullcontext(response)
+    with contextlib.nullcontext() if is_complete else pytest.raises(errors.UnavailableError):
+        assert list(run_in_virtual_time(client.export_vector_ids("door"))) == list(range(1000))

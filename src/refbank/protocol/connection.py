@@ -33,6 +33,7 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
+_MAX_FULL_DOWNLOAD_ATTEMPT_COUNT = 3  # Later attempts must overtake the previous ones.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
 
@@ -131,7 +132,7 @@ class Connection:
                 ) as response:
                     if "chunks" in options or not (on_progress := options.get("on_progress")):
                         return response.headers, await response.read()
-                    body = bytearray()
+                    on_progress(len(body := bytearray()))
                     async for chunk in response.content.iter_any():
                         body += chunk
                         on_progress(len(body))
@@ -164,12 +165,18 @@ class Connection:
         After a refusal for overload, the request is sent again only once a GET of the path and
         query in `admission_request` succeeds. Resending large bodies would add to the overload.
         With `restart_timeout_on_progress`, the timeout restarts whenever an attempt has sent more
-        of `chunks` than any before, or without `chunks`, has received more of the response.
+        of `chunks` than any before, or without `chunks`, has received more of the response. The
+        first _MAX_FULL_DOWNLOAD_ATTEMPT_COUNT attempts of a download each count from zero.
         """
         was_overloaded, timeout, max_sent_bytes = False, asyncio.timeout(timeout_seconds), 0.0
+        download_count = 0
 
         def restart_timeout(sent_bytes: int) -> None:
-            nonlocal max_sent_bytes
+            nonlocal max_sent_bytes, download_count
+            if sent_bytes == 0 and math.isfinite(max_sent_bytes):  # A response begins.
+                download_count += 1
+                if download_count <= _MAX_FULL_DOWNLOAD_ATTEMPT_COUNT:
+                    max_sent_bytes = 0
             if sent_bytes > max_sent_bytes and not timeout.expired():
                 max_sent_bytes = sent_bytes
                 timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)

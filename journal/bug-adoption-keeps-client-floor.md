@@ -18,3 +18,7 @@ the deleted floor. The opening then raises it to the new head.
 A second tester found the same effect with a new state directory instead of an adoption. A Station now also
 discards its floor when it closes, if the Client's cluster is a foreign one:
 `test_a_closed_station_leaves_no_foreign_floor_in_the_client`.
+
+A floor that rose on the stored replica during the outage no longer equaled the Client's, which therefore
+stayed. A Station that gave the Client a floor now updates it when it closes, if the cluster is foreign or
+still unknown: `test_a_floor_that_rose_in_an_outage_is_discarded_from_the_client`.

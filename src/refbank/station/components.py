@@ -91,7 +91,7 @@ class Components:
             )
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
             stack.callback(self.binding.close)
-            stack.callback(self._discard_foreign_floor)
+            stack.callback(self._discard_foreign_floor, cluster_scorer)
             self._heads = HeadTracker(
                 directory, client, part_type, station_id, self.binding, deletion
             )
@@ -196,12 +196,15 @@ class Components:
             logger.warning("without a replica, an outage stops this station: %s", error)
         return ScoringPaths(mode, reason, self._floor, scorer, replica)
 
-    def _discard_foreign_floor(self) -> None:
+    def _discard_foreign_floor(self, scorer: ClusterScorer) -> None:
         """In an outage, the client gets this station's floor before its cluster is known."""
         client, own, floor = self.bank.client, self.binding.identity, self._floor.value
         with contextlib.suppress(RefbankError):  # The client may be closed.
             observed = client.get_cluster_identity()
-            if floor and own and observed and classify_cluster(own, observed) == "foreign":
+            is_foreign = own and observed and classify_cluster(own, observed) == "foreign"
+            if is_foreign or observed is None:  # `discard_floor` needs the floor's last value.
+                scorer.update_client_floor()
+            if floor and is_foreign:
                 client.discard_floor(self.options.part_type, *floor)
 
     def _check_or_adopt_cluster(self) -> None:

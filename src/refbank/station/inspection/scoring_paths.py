@@ -49,6 +49,11 @@ class ClusterScorer:
         self._client, self._part_type, self._floor = client, part_type, floor
         self._client_floor_version = 0
 
+    def update_client_floor(self) -> None:
+        """Like `raise_client_floor`, but only if that has given the client a floor before."""
+        if self._client_floor_version > 0:
+            self.raise_client_floor()
+
     def raise_client_floor(self) -> None:
         if (value := self._floor.value) is not None and value[0] > self._client_floor_version:
             self._client.raise_floor(self._part_type, *value)

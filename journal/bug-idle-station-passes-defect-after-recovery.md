@@ -14,8 +14,15 @@ cluster passes on a version below the stored head's last removal.
 node has not loaded that version when an outage begins.
 
 **Cost.** A station that is cut off with a node that has not even heard of such a removal passes
-nothing, as if it had judged a part on that version. A recovery between two polls, 10 s apart, is
-noticed only at the second.
+nothing, as if it had judged a part on that version.
 
 **Test.** `test_an_idle_station_passes_no_retracted_defect_after_a_recovery` in
 tests/station/test_restores.py.
+
+**A recovery between two polls,** 10 s apart, still let the defect pass, as that tester saw. A pass on a
+version below the last removal now asks for the current head, which must have that removal. The new test
+also showed a pass on the recovery's first new version, whose number is above the lost head's. A head whose
+last removal is earlier than a stored head's now stops passes until the cluster has checked the stored one.
+That costs one request for each pass on a node that has not loaded a removal yet. A new version that has
+another removal, or whose head takes over 0.25 s to arrive, is still judged until that check, which starts at once.
+Test: `test_a_recovery_between_two_polls_lets_no_retracted_defect_pass`.

@@ -14,8 +14,18 @@ tombstones, so that the new part type gets another ID.
 
 **What remains.** If the station has not met the deletion and no old disk is passed, all inputs equal
 those of a run without it. There, the manual tells the operator to create the lost part type again, and
-the stations must resend, so no fix exists. A station that never adopted a version records nothing
-either (expected failure `test_a_station_that_adopted_no_version_resends_no_deleted_rows`).
+the stations must resend, so no fix exists.
+
+**A station without a signed head** recorded nothing. The error for a deleted or replaced part type now
+has the field `max_deleted_version`, which that station records instead. Nodes of 0.4.0 omit it.
+Test: `test_a_station_that_adopted_no_version_resends_no_deleted_rows`.
+
+**A backup that has the part type without a version** gives a station that met the deletion no evidence
+that this is its part type. It refuses, names the cause, and needs a new state directory. Only rows that
+an administrator had deleted stay unsent. A mark on restored part types would not do: after a second
+restore, a new part type of that name has it too. The part type would need a random ID in its record,
+which no existing backup has. Expected failure:
+`test_a_station_that_met_a_deletion_resends_to_a_restored_part_type_without_a_version`.
 
 **Alternatives.** A random ID for each new part type would stop those resends in both runs, until
 every station is opened with `adopt_cluster_id`.

@@ -1,6 +1,7 @@
 """Stations across restores from a backup, and on a rebuilt cluster."""
 
 import contextlib
+import errno
 import itertools
 import shutil
 import sqlite3
@@ -15,6 +16,9 @@ from refbank import Client, errors
 from refbank.protocol.signatures import SigningKey
 from refbank.protocol.signed_removals import RemovalQuery, RemovalStatement, sign_removals
 from refbank.protocol.withdrawals import RowSelection
+from refbank.replication import removal_log
+from refbank.station import head_tracker
+from refbank.station.inspection import inspector
 from refbank.station.replica.source import ClientSource
 from refbank.testing import LocalCluster
 from refbank.testing.faults.identity_faults import reinstall_storage_nodes
@@ -369,6 +373,71 @@ def test_an_idle_station_passes_no_retracted_defect_after_a_recovery(
     assert verdicts[-1].outcome != "pass"
 
 
+@pytest.mark.parametrize("has_new_version", [False, True])
+def test_a_recovery_between_two_polls_lets_no_retracted_defect_pass(
+    clientless_line, tmp_path, monkeypatch, has_new_version
+):
+    def refuse_check(*_, **__):
+        raise errors.UnavailableError("no quorum")
+
+    monkeypatch.setattr(head_tracker, "_POLL_SECONDS", 3600.0)
+    monkeypatch.setattr(inspector, "_VERDICT_ADOPTION_SECONDS", 60.0)
+    line, verdicts = clientless_line, []
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(2000))
+        part = line.export_bank()[:20]
+        part[0, :2] += 0.5 + (part[0, :2] < 0.7)
+        receipt = import_vectors(line, part[:1])
+        take_snapshot(cluster, tmp_path / "snapshot")
+        with line.open_station(client=cluster.create_client(), scoring="cluster") as station:
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+            version, heads = line.retract_contribution(receipt), station._components._heads
+            line.wait_until(
+                lambda: heads.check_history(30) or heads._removals._state.after_version == version
+            )
+            monkeypatch.setattr(Client, "check_signed_head", refuse_check)
+            recover_snapshot(cluster, tmp_path / "snapshot")
+            if has_new_version:
+                line.publish_vectors(line.sample_patches(1))
+            line.wait_until(
+                lambda: (
+                    verdicts.append(station.inspect_part(part, timeout_seconds=60))
+                    or verdicts[-1].version
+                )
+            )
+    assert verdicts[-1].outcome != "pass"
+
+
+def test_a_station_with_a_full_disk_repeats_a_lost_retraction(
+    clientless_line, tmp_path, monkeypatch
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(20))
+        receipt = import_vectors(line, defect)
+        take_snapshot(cluster, tmp_path / "snapshot")
+        with line.open_station(client=cluster.create_client(), scoring="cluster") as station:
+            heads = station._components._heads
+            with monkeypatch.context() as patch:
+                patch.setattr(removal_log, "write_checked_file", fail_write)
+                line.retract_contribution(receipt)
+                line.wait_until(lambda: heads.check_history(30) or heads._removals.has_pages)
+                recover_snapshot(cluster, tmp_path / "snapshot")
+                arguments = line.part_type, receipt.contribution_id
+                line.wait_until(lambda: line.client.get_contribution(*arguments).retracted_version)
+            directory = line.directory / "s1" / removal_log.REMOVALS_DIRECTORY_NAME
+            line.wait_until((directory / "state").exists)
+            assert (directory / "page-0").exists()
+
+
 def create_part_type_after_backup(line, clusters):
     clusters.run_command("backup", "backup")
     line.part_type += "-later"
@@ -423,13 +492,9 @@ def test_an_open_station_gives_no_verdict_after_a_lost_deletion(clientless_line,
             line.wait_until(is_refused)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the deleted rows are resent"),
-    reason="a station without a signed head records no deletion",
-)
+@pytest.mark.parametrize("is_name_reused", [False, True])
 def test_a_station_that_adopted_no_version_resends_no_deleted_rows(
-    clientless_line, clusters, monkeypatch
+    clientless_line, clusters, monkeypatch, is_name_reused
 ):
     create_part_type_after_backup(line := clientless_line, clusters)
     empty_head = line.client.get_signed_head(line.part_type)
@@ -438,13 +503,37 @@ def test_a_station_that_adopted_no_version_resends_no_deleted_rows(
     ):  # The station closes before it learns of the first version.
         patch.setattr(Client, "get_signed_head", lambda *_, **__: empty_head)
         clusters.sync_station(patches=line.sample_patches(5), scoring="cluster")
+    clusters.run_command("backup", "with")
     line.client.delete_part_type(line.part_type)
+    if is_name_reused:
+        line.create_part_type()
     with pytest.raises(errors.NotFoundError):
         clusters.open_station()
     clusters.restore_backup("backup")
     line.create_part_type()
     with contextlib.suppress(errors.NotFoundError):
         assert not clusters.sync_station(), "the deleted rows are resent"
+    clusters.restore_backup("with")  # A backup from before the deletion undoes it.
+    assert clusters.sync_station(patches=line.sample_patches(1, offset=3))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(errors.NotFoundError, match="was deleted before a restore"),
+    reason="without a version, a restored part type equals a new one of its name",
+)
+def test_a_station_that_met_a_deletion_resends_to_a_restored_part_type_without_a_version(
+    clientless_line, clusters
+):
+    (line := clientless_line).part_type += "-empty"
+    line.create_part_type()
+    clusters.run_command("backup", "backup")
+    clusters.sync_station(patches=line.sample_patches(5))
+    line.client.delete_part_type(line.part_type)
+    with pytest.raises(errors.NotFoundError):
+        clusters.open_station()
+    clusters.restore_backup("backup")
+    assert clusters.sync_station()
 
 
 @pytest.mark.xfail(
@@ -471,11 +560,6 @@ def test_an_unmarked_resend_of_a_rejected_upload_is_refused_after_a_restore(
     assert submit_defect() is None, "the rejected upload is acknowledged"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is acknowledged"),
-    reason="a station does not mark an unanswered upload after a recovery",
-)
 def test_an_unanswered_rejected_upload_is_refused_after_a_recovery(
     clientless_line, tmp_path, monkeypatch
 ):

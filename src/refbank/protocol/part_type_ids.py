@@ -97,16 +97,19 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
         return NotFoundError(
             f"the first part_type={name!r} was deleted, and the name now belongs to another part "
             f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
-            "needs release 0.4.0 and a new state_directory"
+            "needs release 0.4.0 and a new state_directory",
+            max_deleted_version=part_type.first_version - 1,
         )
     advice = (
         ". If a restore or a recovery has lost the former, open the Station once with "
         "adopt_cluster_id instead, and it resends its contributions"
     )
+    is_lost = is_lost_id(part_type, part_type_id)
     return NotFoundError(
         f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
         f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
-        "state_directory" + advice * is_lost_id(part_type, part_type_id)
+        "state_directory" + advice * is_lost,
+        max_deleted_version=None if is_lost else part_type.first_version - 1,
     )
 
 

@@ -75,6 +75,8 @@ class StationReviews(msgspec.Struct, frozen=True, kw_only=True):
     withdrawn_approvals: list[Approval] = []  # the newest that it has recorded, uploaded or not
     unmatched_retraction_ids: list[str] = []  # the contribution IDs of the whole part type
     lost_withdrawals: list[Withdrawal] = []  # from the upload with the query's `lost_digest`
+    # Changes with each recovery. None while a rollback refuses all uploads, and before 0.5.0.
+    recovery_epoch: int | None = None
 
 
 class StationReviewQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -41,6 +41,8 @@ class RemovalLog:
         self._unchecked_count = self._state.page_count  # The newest page is checked first.
         self._recheck_count = 0  # the next pass's `_unchecked_count`, if a page was pending
         self.removal_version = 0  # the first that has applied the removals of all checked pages
+        self._unstored_pages: dict[Path, bytes] = {}  # while the disk is full
+        self.has_unstored_state = False
 
     @property
     def has_pages(self) -> bool:
@@ -58,9 +60,20 @@ class RemovalLog:
         return self._directory / f"page-{index % MAX_PAGE_COUNT}"
 
     def _store_state(self, state: _State) -> None:
-        self._state = state
-        with contextlib.suppress(OSError):  # A full disk must not prevent a check.
-            write_checked_file(self._directory / "state", msgspec.json.encode(state))
+        self._state, self.has_unstored_state = state, True
+        self.flush_state()
+
+    def flush_state(self) -> None:
+        """Write what is only in memory, if possible. The cursor is written after its pages."""
+        if not self.has_unstored_state:
+            return
+        with contextlib.suppress(OSError):
+            create_directory(self._directory)
+            for path in list(self._unstored_pages):
+                write_checked_file(path, self._unstored_pages[path])
+                del self._unstored_pages[path]
+            write_checked_file(self._directory / "state", msgspec.json.encode(self._state))
+            self.has_unstored_state = False
 
     def create_query(self, head: HeadStatement) -> RemovalQuery | None:
         """Return None if the log has all removals up to `head`, or needs a check first."""
@@ -77,8 +90,7 @@ class RemovalLog:
         if page.signed is None:
             return False
         index = self._state.page_count
-        create_directory(self._directory)
-        write_checked_file(self._get_page_path(index), msgspec.json.encode(page.signed))
+        self._unstored_pages[self._get_page_path(index)] = msgspec.json.encode(page.signed)
         self._store_state(
             replace(
                 self._state,
@@ -106,7 +118,8 @@ class RemovalLog:
         if not self.needs_check:
             return None
         while self._unchecked_count > max(self._state.page_count - MAX_PAGE_COUNT, 0):
-            if encoded := read_checked_file(self._get_page_path(self._unchecked_count - 1)):
+            path = self._get_page_path(self._unchecked_count - 1)
+            if encoded := self._unstored_pages.get(path) or read_checked_file(path):
                 return msgspec.json.decode(encoded, type=SignedRemovals)
             self._unchecked_count -= 1
         self._unchecked_count, self._recheck_count = self._recheck_count, 0

@@ -43,6 +43,15 @@ def is_behind(observed: SignedHead, stored: SignedHead) -> bool:
     return is_same_cluster and new.version <= old.version and new.digest != old.digest
 
 
+def lacks_removal(observed: SignedHead, stored: SignedHead) -> bool:
+    """Return whether `observed` lacks the last removal of `stored`, whatever its version."""
+    new, old = read_statement(observed), read_statement(stored)
+    if new.retracted_version is None:
+        return is_behind(observed, stored)
+    is_same_cluster = get_cluster_id(new.cluster) == get_cluster_id(old.cluster)
+    return is_same_cluster and new.retracted_version < (old.retracted_version or 0)
+
+
 def add_head(
     heads: Sequence[SignedHead], observed: SignedHead, previous_digest: str | None
 ) -> list[SignedHead]:
@@ -134,6 +143,9 @@ class HeadTracker:
         """Return whether a restore may have lost removals that no version has applied again."""
         if math.isinf(self._removal_version):
             return True
+        heads = self._heads
+        if any(lacks_removal(heads[-1], head) for head in heads[:-1]):
+            return True  # A recovery preceded the last head, and the check is still to come.
         cluster_id, own = get_cluster_id(self._binding.identity), self.retractions
         is_unchecked = bool(own.digests or own.withdrawals or self._removals.has_pages) and any(
             get_cluster_id(read_statement(head).cluster) not in (None, cluster_id)
@@ -141,22 +153,38 @@ class HeadTracker:
         )
         return is_unchecked or (self._removals.needs_check and self._can_check_removals)
 
-    def _get_unserved_removal_version(self) -> int:
-        """An idle station's floor is below its stored head, so a recovery can go unnoticed."""
-        heads = [] if self._is_head_served else self._heads[-1:]
-        cluster_id = get_cluster_id(self._binding.identity)
-        for head in map(read_statement, heads):
-            if get_cluster_id(head.cluster) == cluster_id:
-                return head.retracted_version or 0
-        return 0
+    def _may_have_lost_removal(self, version: int, timeout_seconds: float) -> bool:
+        """An idle station's floor is below its stored head, so a recovery can go unnoticed.
 
-    def describe_divergence(self, version: int, digest: str, is_local: bool = True) -> str | None:
+        Only a current head shows that a `version` below the last removal is merely a lagging one.
+        """
+        if not (heads := self._heads):
+            return False
+        stored = read_statement(heads[-1])
+        is_own = get_cluster_id(stored.cluster) == get_cluster_id(self._binding.identity)
+        if not is_own or version >= (stored.retracted_version or 0):
+            return False
+        if self._is_head_served:
+            with contextlib.suppress(RefbankError):
+                head = self._client.get_signed_head(
+                    self._part_type, timeout_seconds=min(timeout_seconds, _TIMEOUT_SECONDS)
+                )
+                if not lacks_removal(head, heads[-1]):
+                    return False
+            with self._changed:
+                self._is_requested = True
+                self._changed.notify_all()
+        return True
+
+    def describe_divergence(
+        self, version: int, digest: str, is_local: bool, timeout_seconds: float
+    ) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
-        if self._awaits_removals() or version < max(
-            self._removal_version,
-            self._removals.removal_version,
-            0 if is_local else self._get_unserved_removal_version(),
+        if (
+            (not is_local and self._may_have_lost_removal(version, timeout_seconds))
+            or self._awaits_removals()
+            or version < max(self._removal_version, self._removals.removal_version)
         ):
             return (
                 f"after a restore or a recovery, version={version} may hold retracted rows; "
@@ -223,6 +251,7 @@ class HeadTracker:
                 raise
             finally:
                 self._release_version(version)
+                self._removals.flush_state()
             self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
 
     def _record_deletion(self) -> None:
@@ -267,7 +296,7 @@ class HeadTracker:
             self._is_head_served = False
             raise
         self._is_head_served = not self._heads or bool(
-            head and not is_behind(head, self._heads[-1])
+            head and not (is_behind(head, self._heads[-1]) or lacks_removal(head, self._heads[-1]))
         )
         if self._client.get_cluster_identity() != self._binding.identity:
             self._binding.check_cluster(timeout_seconds)

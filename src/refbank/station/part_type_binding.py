@@ -66,8 +66,13 @@ class PartTypeBinding:
                 lambda: self._store_id(part_type.part_type_id), timeout_seconds
             )
             return part_type
-        part_type = self._client.get_part_type(
-            self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
-        )
+        try:
+            part_type = self._client.get_part_type(
+                self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
+            )
+        except NotFoundError as error:
+            if self.part_type_id == self._name:
+                self._deletion.record_error(self._name, error)
+            raise
         self._deletion.check_part_type(timeout_seconds)
         return part_type

@@ -4,15 +4,15 @@ from __future__ import annotations
 
 from aiohttp import web
 
-from refbank.errors import AuthenticationError, RefbankError, UnavailableError
+from refbank.errors import AuthenticationError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.messages import ErrorResponse
 from refbank.server.api.requests import create_json_response
 
 
 def create_error_response(error: RefbankError) -> web.Response:
-    response = create_json_response(
-        ErrorResponse(code=error.code, message=str(error)), error.http_status
-    )
+    version = error.max_deleted_version if isinstance(error, NotFoundError) else None
+    message = ErrorResponse(code=error.code, message=str(error), max_deleted_version=version)
+    response = create_json_response(message, error.http_status)
     if isinstance(error, AuthenticationError):
         response.headers["WWW-Authenticate"] = 'Basic realm="refbank: the token is the password"'
     elif isinstance(error, UnavailableError):

@@ -41,6 +41,8 @@ class RemovalWitness:
         if (key := head.part_type.part_type_id) not in self._logs:
             self._logs[key] = await asyncio.to_thread(RemovalLog, self._directory / key)
         log, check_id = self._logs[key], f"{get_cluster_id(head.cluster)}/{epoch}"
+        if log.has_unstored_state:
+            await asyncio.to_thread(log.flush_state)
         if log.check_id != check_id:
             await asyncio.to_thread(log.start_check, check_id)
         while log.needs_check and (signed := await asyncio.to_thread(log.read_unchecked_page)):

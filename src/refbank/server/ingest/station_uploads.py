@@ -18,6 +18,7 @@ from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import ReviewedUpload, StationReviews
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_epoch
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
@@ -47,7 +48,8 @@ class StationUploads:
             validate_digest(lost_digest, "lost_digest")
             lost_id = compute_contribution_id(name, station_id, lost_digest)
             reads.append(keys.format_deferred_withdrawals_key(name, lost_id))
-        result = await self._coordinator.transact(reads=reads)
+        rollback_key = keys.ROLLBACKS + name
+        result = await self._coordinator.transact(reads=[*reads, keys.EPOCH, rollback_key])
         reservations = {
             int(key.removeprefix(prefix)): record.value
             for key, record in result.records.items()
@@ -66,6 +68,7 @@ class StationUploads:
             lost_withdrawals=held_uploads.decode_deferred_withdrawals(
                 result.records, name, lost_id
             ),
+            recovery_epoch=None if rollback_key in result.records else decode_epoch(result.records),
         )
 
     async def _read_reviews(self, contribution_ids: list[str]) -> list[ReviewedUpload]:

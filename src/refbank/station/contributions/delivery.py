@@ -65,6 +65,7 @@ class Delivery:
         self._retractions = Retractions(database, reference_set, bank, self.ledger, log)
         self._foreign = ForeignContributions(database, reference_set)
         self._head_version = 0
+        self._recovery_epoch: int | None = None
         self._is_review_quota_full = False
 
     def read_ledger(
@@ -96,6 +97,7 @@ class Delivery:
         self, reviews: StationReviews, records: list[ContributionRecord], starts_sync: bool
     ) -> None:
         self.ledger.add_uploads(reviews, records)
+        self._recovery_epoch = reviews.recovery_epoch
         entries = self._outbox.list_entries()
         own_digests = {entry.digest for entry in entries}
         self._foreign.add_uploads(self.ledger, self._log.digests, own_digests, starts_sync)
@@ -265,8 +267,10 @@ class Delivery:
         bank = self._bank
         origins = create_origins(self._reference_set, self._outbox, entry)
         cluster_id = get_cluster_id(bank.client.get_cluster_identity())
+        epoch = entry.attempted_epoch if self._recovery_epoch is None else self._recovery_epoch
         entry.was_held |= entry.attempted_cluster_id not in (None, cluster_id)
-        self._record_attempt(entry, cluster_id)
+        entry.was_held |= entry.attempted_epoch not in (None, epoch)
+        self._record_attempt(entry, cluster_id, epoch)
         while True:
             if entry.is_cancelled:
                 self._renumber_entry(entry)
@@ -290,12 +294,15 @@ class Delivery:
                 self._renumber_entry(entry)
                 trigger_failpoint("station-after-renumbering")
             except OverloadedError:  # A held upload would have raised ReviewError.
-                self._record_attempt(entry, None)
+                self._record_attempt(entry, None, None)
                 raise
 
-    def _record_attempt(self, entry: OutboxEntry, cluster_id: str | None) -> None:
-        if entry.attempted_cluster_id != cluster_id and not entry.was_acknowledged:
-            entry.attempted_cluster_id = cluster_id
+    def _record_attempt(
+        self, entry: OutboxEntry, cluster_id: str | None, epoch: int | None
+    ) -> None:
+        is_recorded = (entry.attempted_cluster_id, entry.attempted_epoch) == (cluster_id, epoch)
+        if not is_recorded and not entry.was_acknowledged:
+            entry.attempted_cluster_id, entry.attempted_epoch = cluster_id, epoch
             self._outbox.write_entry(entry)
 
     def _renumber_entry(self, entry: OutboxEntry) -> None:

@@ -71,6 +71,7 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     was_acknowledged: bool = False  # its rows were, by a cluster that has lost them
     was_held: bool = False  # Its rows may have been, by a cluster that has lost the review.
     attempted_cluster_id: str | None = None  # It may hold the upload, even without a response.
+    attempted_epoch: int | None = None  # that cluster's `recovery_epoch` at the time, if known
     is_cancelled: bool = False  # The cluster lacks it, and refuses its sequence.
 
     def is_removed(self) -> bool:
@@ -196,6 +197,7 @@ class Outbox:
                 was_acknowledged=entry.was_acknowledged,
                 was_held=entry.was_held,
                 attempted_cluster_id=entry.attempted_cluster_id,
+                attempted_epoch=entry.attempted_epoch,
                 is_cancelled=entry.is_cancelled,
             )
 

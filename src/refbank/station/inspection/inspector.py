@@ -206,8 +206,11 @@ class Inspector:
             verdict = self.known_defects.check_verdict(
                 verdict, bank.limit_timeout(options), result.digest
             )
-        divergence = self.heads.describe_divergence(result.version, result.digest, path == "local")
-        if divergence is not None and verdict.outcome == "pass":
+        if verdict.outcome == "pass" and (
+            divergence := self.heads.describe_divergence(
+                result.version, result.digest, path == "local", options.timeout_seconds or 0.0
+            )
+        ):
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         verdict = check_freshness(
             verdict, self.paths.get_status(), time.monotonic(), self.max_seconds_since_confirmation

@@ -19,3 +19,7 @@ CI and repeated runs of the suite on overloaded cores found these.
 API tells callers to. An operation that always answers so still fails it, and every check of the final
 answer is unchanged; it now also validates each refusal against the document. The test of a paused SQLite
 writer only gained an assertion.
+
+**A later second reading.** The test of a paused etcd only gained a wait. The mocks of
+`test_a_failed_export_keeps_the_previous_files` and `test_old_versions.py` follow the code, with the same
+assertions. The raw HTTP tests accept one kind of 503 for up to 180 s, and check the final answer as before.

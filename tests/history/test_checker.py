@@ -292,6 +292,29 @@ def test_withdrawal_of_more_rows_than_requested(cluster):
     cluster.assert_caught("P1", "without a request")
 
 
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_rows_removed_by_a_retraction_that_must_complete(cluster, is_completed):
+    call = {"contribution_id": "c0", "is_acknowledged": False, **PART_TYPE}
+    cluster.record_event(events.RetractionCall, **call)
+    cluster.entries[0] = replace(cluster.entries[0], withdrawn_ids=(0, 5))
+    cluster.publish_version()
+    if is_completed:
+        cluster.entries[0] = replace(cluster.entries[0], withdrawn_ids=(), is_retracted=True)
+        cluster.publish_version()
+        assert check_history(cluster.events).violations == []
+    else:
+        cluster.assert_caught("P1", "without a request")
+
+
+def test_retraction_that_erases_the_record_of_a_withdrawal(cluster):
+    cluster.withdraw_rows((0, 5))
+    cluster.publish_version()
+    cluster.retract_contribution(0)
+    cluster.entries[0] = replace(cluster.entries[0], withdrawn_ids=())
+    cluster.publish_version()
+    cluster.assert_caught("P1", "replaced the entry")
+
+
 def test_version_going_backwards(cluster):
     cluster.score_patches(version=2)
     cluster.assert_caught("P2", "after version=3")

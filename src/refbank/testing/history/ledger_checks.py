@@ -76,18 +76,22 @@ def check_listings(history: PartTypeHistory) -> Iterator[Violation]:
         current = {entry.contribution_id: entry for entry in entries}
         for old in previous.contributions if previous else []:
             new = current.get(old.contribution_id)
+            kept_ids = set(old.withdrawn_ids)
+            if new is not None and new.is_retracted:  # It omits the parts of a split retraction.
+                kept_ids &= {old.first_vector_id + i for i in requested_rows[old.contribution_id]}
             if (
                 new is None
                 or (new.digest, new.first_vector_id) != (old.digest, old.first_vector_id)
                 or (old.is_retracted and not new.is_retracted)
-                or not (new.is_retracted or set(old.withdrawn_ids) <= set(new.withdrawn_ids))
+                or not kept_ids <= set(new.withdrawn_ids)
             ):
                 yield Violation("P1", f"version={version} replaced the entry {old} with {new}")
         for entry in entries:
             if entry.is_retracted and entry.contribution_id not in requested_ids:
                 yield Violation("P1", f"version={version} retracts {entry} without a request")
             rows = {vector_id - entry.first_vector_id for vector_id in entry.withdrawn_ids}
-            is_retracting = entry.contribution_id in requested_ids and not entry.is_retracted
+            retracted_versions = history.retracted_versions[entry.contribution_id]
+            is_retracting = version < min(retracted_versions, default=0)
             if not (is_retracting or rows <= requested_rows[entry.contribution_id]):
                 yield Violation("P1", f"version={version} withdraws {entry} without a request")
         previous = snapshot

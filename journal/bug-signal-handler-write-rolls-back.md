@@ -19,7 +19,7 @@ also refuse the approvals of a calibration's iterator, and those during a sync's
 searches pause them. Refusing it was worse: `inspect_part` turned the error into a verdict, so the
 handler never reached its exit, and the program kept running.
 
-**Limit.** By the code, a handler's calibration still deadlocks within another one. The manual allows
-only `close()` in a handler.
+**A later case.** A handler's calibration or import deadlocked within another one, on the calibrator's
+lock. It is now refused in the same way, before an import stores any known defect.
 
 **Tests.** `tests/station/test_signal_handlers.py`.

@@ -3,6 +3,7 @@
 import pytest
 
 from refbank import errors
+from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
 
@@ -65,3 +66,23 @@ def test_an_approval_between_the_transactions_of_a_sync_is_stored(line, station)
     station.close()
     with line.open_station() as reopened:
         assert reopened.get_state().patch_count == 20
+
+
+@pytest.mark.parametrize("interrupted", ["calibrate", "import"])
+@pytest.mark.parametrize("write", ["calibrate", "import"])
+def test_a_calibration_within_a_calibration_is_refused(line, station, interrupted, write):
+    line.publish_vectors(line.sample_patches(500))
+    parts, path = line.sample_parts(19), line.directory / "calibration.zip"
+    calls = {
+        "calibrate": lambda: station.calibrate_threshold(parts, 0.05),
+        "import": lambda: station.import_calibration(path),
+    }
+    calibration = calls["calibrate"]()
+    station.export_calibration(path)
+
+    def handle_signal():
+        with pytest.raises(errors.InvalidInputError, match="signal handler"):
+            calls[write]()
+
+    interrupt_call(calls[interrupted], Calibrator, "_delete_unused_files", handle_signal)
+    assert calls[write]().threshold == calibration.threshold

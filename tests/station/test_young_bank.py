@@ -221,3 +221,55 @@ def test_repeated_parts_and_uniform_backgrounds_calibrate(
         station.calibrate_threshold(parts[20:])
         parts[0, 0] += 20
         assert station.inspect_part(parts[0]).outcome == "fail"
+
+
+@pytest.mark.parametrize("noise", [0, 0.001])
+@pytest.mark.parametrize("blank_count", [50, 70, 99])
+def test_blank_frames_that_would_set_the_threshold_are_refused(line, blank_count, noise):
+    product = Product(line, 10)
+    product.approve_all_kinds()
+    blank_parts = np.random.default_rng(0).normal(0, noise, (blank_count, 100, 32))
+    parts = [*product.sample_parts(99 - blank_count), *blank_parts]
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts)
+
+
+@pytest.mark.parametrize(("blank_count", "is_approved"), [(30, False), (49, False), (70, True)])
+def test_blank_frames_that_are_outliers_or_approved_calibrate(line, blank_count, is_approved):
+    product = Product(line, 10)
+    product.approve_all_kinds()
+    if is_approved:
+        line.publish_vectors(np.full((1, 32), 0.001))
+    parts = [*product.sample_parts(99 - blank_count), *np.zeros((blank_count, 100, 32))]
+    with line.open_station() as station:
+        station.calibrate_threshold(parts)
+        assert station.inspect_part(*product.sample_defects(1)).outcome == "fail"
+
+
+def test_uniform_parts_that_differ_from_each_other_calibrate(line):
+    rng = np.random.default_rng(0)
+    parts = rng.normal(0, 1, (599, 1, 16)) + rng.normal(0, 0.01, (599, 20, 16))
+    line.client.create_part_type(line.part_type, dimension=16, capacity=100_000)
+    line.publish_vectors(np.concatenate(parts[99:]))
+    with line.open_station() as station:
+        assert station.calibrate_threshold(parts[:99]).has_young_bank is False
+
+
+def test_parts_of_tiny_spread_calibrate_once_the_bank_resolves_them(line):
+    product, rng = Product(line, 30), np.random.default_rng(0)
+    parts = product.sample_patches([0]) + rng.normal(0, 0.001, (103, 100, 32))
+    (defect := parts[102])[0, 0] += 0.05
+    with line.open_station() as station:
+        with pytest.raises(errors.InvalidInputError, match="too young"):
+            station.calibrate_threshold(parts[:99])
+        assert station.calibrate_threshold(parts[:99], allow_young_bank=True).threshold > 0.3
+        line.publish_vectors(np.concatenate(parts[99:102]))
+        station.calibrate_threshold(parts[:99])
+        assert station.inspect_part(defect).outcome == "fail"
+
+
+@pytest.mark.xfail(strict=True, reason="copies of one image show nothing of the bank's density")
+def test_copies_of_one_part_that_the_bank_lacks_are_refused(line):
+    parts = [-Product(line, 30).sample_patches(np.arange(100) % 10)] * 99
+    with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
+        station.calibrate_threshold(parts)

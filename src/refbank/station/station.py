@@ -326,6 +326,7 @@ class Station:
         """Return the dimension."""
         components = self._components
         self._check_open()
+        components.calibrator.check_not_reentrant()
         dimension = components.get_dimension(timeout_seconds)
         floor = components.bank.client.get_floor(self.part_type)
         components.paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)

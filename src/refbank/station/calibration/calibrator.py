@@ -34,6 +34,7 @@ from refbank.station.calibration.threshold_rule import (
 )
 from refbank.station.calibration.version_history import list_versions_before_removals
 from refbank.station.part_type_client import PartTypeClient
+from refbank.station.running_calls import check_not_reentrant
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.files import AtomicFile
 from refbank.vectors import Vectors
@@ -45,7 +46,7 @@ _OLD_VERSION_TIMEOUT_FACTOR = 10  # A node first rebuilds that version's index.
 _YOUNG_BANK_MESSAGE = (
     "the bank is too young: on version %d, many calibration parts have a kind of patch of which it "
     "holds too few rows, so defects pass or normal parts fail too often. Approve more parts (and "
-    "raise the capacity of a full bank)"
+    "raise the capacity of a full bank), check that no calibration image is blank"
 )
 
 logger = logging.getLogger(__name__)
@@ -140,7 +141,7 @@ class Calibrator:
         """`on_change` is called after each calibration."""
         self._directory, self._bank, self._path = directory, bank, directory / CALIBRATION_FILE_NAME
         self._max_increase, self._on_change = float(max_increase), on_change
-        self._lock = threading.Lock()  # held while calibrating; never needed to read the result
+        self._lock = threading.RLock()  # held while calibrating; never needed to read the result
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._has_calibrated = threading.Event()  # since the station was opened
         self._version_checked_at = time.monotonic()
@@ -167,6 +168,10 @@ class Calibrator:
         self._thread.join()
         with self._lock:  # Waits for a calibration on a caller's thread.
             pass
+
+    def check_not_reentrant(self) -> None:
+        """Refuse a calibration that has interrupted another one on the same thread."""
+        check_not_reentrant(self._lock)
 
     def _delete_unused_files(self) -> None:
         """After an interrupt or a failed sync, the stored calibration is not the one in use."""

@@ -19,7 +19,11 @@ from refbank.station.calibration.part_model import (
     summarize_part,
 )
 from refbank.station.calibration.parts_file import PartsFile, PartsReader
-from refbank.station.calibration.sparse_bank import is_bank_sparse, measure_probes
+from refbank.station.calibration.sparse_bank import (
+    is_bank_sparse,
+    is_uncovered_blank,
+    measure_probes,
+)
 from refbank.station.calibration.threshold_rule import (
     Calibration,
     compute_threshold_rank,
@@ -218,6 +222,15 @@ class HeldOutParts:
                 distinct[index] = summary.mean
         return [self._list_row_indices(index) for index in distinct]
 
+    def _has_blank_threshold_part(self) -> bool:
+        """Return whether uncovered blank frames set the threshold. All bounds must be exact."""
+        included = self._list_included_indices()
+        scores = np.maximum.reduceat(self._bounds, self._starts)[included]
+        index = included[np.argsort(scores)[-self._compute_rank()]]
+        distances = self._bounds[self._list_row_indices(index)]
+        other_parts = [self._summaries[i] for i in included if i != index]
+        return is_uncovered_blank(self._summaries[index], distances, other_parts)
+
     def _detect_young_bank(
         self, bank: PartTypeClient, version: int, threshold: float, stopping: threading.Event
     ) -> bool:
@@ -227,6 +240,8 @@ class HeldOutParts:
             check_not_stopping(stopping)
             return self._reader.read_rows(indices)
 
+        if self._has_blank_threshold_part():
+            return True
         is_full = functools.cache(lambda: _is_full(bank, version))
         parts = self._select_distinct_parts(np.flatnonzero(~self._find_unlike_parts()))
         indices, other_indices = select_farthest_patches(parts, self._bounds)

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.station.calibration.part_model import PartSummary
 from refbank.system.blas import limit_blas_threads
 from refbank.vectors import Vectors
 
@@ -37,6 +38,7 @@ _MAX_OVERLAPPING_NEIGHBOR_RATIO = 1.125
 # or far above the spread.
 _COVERED_QUANTILE, _MIN_UNCOVERED_RATIO = 0.1, 8
 _MAX_BACKGROUND_DISTANCE = 0.1  # in median scores; nearer patches do not set the neighbor ratio
+_MIN_UNIFORM_PATCH_COUNT = 16  # Fewer patches can be close together by chance.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -133,3 +135,19 @@ def is_bank_sparse(probes: Probes, is_bank_full: Callable[[], bool]) -> bool:
     farthest_gain = np.median(current[:, 0][is_farthest] / grown[:, 0][is_farthest])
     typical_gain = np.median(current[:, 1][is_random] / grown[:, 1][is_random])
     return bool(farthest_gain > neighbor_ratio * typical_gain) and not is_bank_full()
+
+
+def is_uncovered_blank(
+    part: PartSummary, distances: NDArray[np.float32], other_parts: list[PartSummary]
+) -> bool:
+    """Return whether the patches of `part` and of another part are far nearer than the bank.
+
+    `distances` are those of `part` to the bank. Blank frames are copies, which the probes ignore.
+    """
+    max_radius = float(np.median(distances)) / _MIN_UNCOVERED_RATIO
+
+    def is_within_radius(summary: PartSummary) -> bool:
+        square = np.square(summary.mean - part.mean).sum() + len(part.mean) * summary.spread**2
+        return summary.patch_count >= _MIN_UNIFORM_PATCH_COUNT and math.sqrt(square) < max_radius
+
+    return is_within_radius(part) and any(map(is_within_radius, other_parts))

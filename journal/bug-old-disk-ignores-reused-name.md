@@ -8,8 +8,9 @@ and it scored 0.
 
 **Cause.** `--skip` names a part type of the backup, but excluded every part type of that name on the disk.
 
-**Fix.** It excludes only that ID. Without `--skip`, the backup's part type keeps the name, and the command
-warns that the successor's removals are not kept.
+**Fix.** It excludes only that ID. Without `--skip`, a first fix only warned, so the script of an independent
+tester of the operator's tools still lost the retraction. If the successor has removals, the command now refuses
+before any change, until `--skip` names one of the two part types.
 
 **Cost.** None.
 

@@ -143,11 +143,17 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
     publish_rows(client, 1)
     client.retract_contribution("door", publish_rows(client, 2), reason="a scratch")
     with LocalCluster("second", 1) as cluster:
-        options = ("--old-data-directory", "old/nodes/node-0/data", "--skip", "door")
-        cli.read_text("restore", "backup", *options, "-c", cluster.client_config_path)
+        command = ("restore", "backup", "--old-data-directory", "old/nodes/node-0/data")
+        error = cli.read_error(*command, "-c", cluster.client_config_path)
+        assert "--skip door;" in error and f"--skip {part_type_id}" in error
         restored = cluster.create_client()
+        assert restored.list_part_types(from_quorum=True) == []
+        cli.read_text(*command, "--skip", "door", "-c", cluster.client_config_path)
         options = ("--dimension", 16, "--capacity", 1000, "--part-type-id", part_type_id)
         cli.read_text("part-type", "create", "door", *options, "-c", cluster.client_config_path)
         for seed in (1, 2):
             publish_rows(restored, seed)
         np.testing.assert_array_equal(restored.export_vectors("door"), create_rows(10, 1))
+    with LocalCluster("third", 1) as cluster:
+        cli.read_text(*command, "--skip", part_type_id, "-c", cluster.client_config_path)
+        assert cluster.create_client().get_manifest("door").row_count == 400

@@ -52,7 +52,7 @@ from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
-from refbank.protocol.part_type_ids import infer_ends_credentials
+from refbank.protocol.part_type_ids import get_part_type_name, infer_ends_credentials
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.cores import count_available_cores
@@ -108,6 +108,12 @@ async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
         await restore.record_ancestors(index.list_lineage())
 
 
+async def _restore_tombstones(config: ClientConfig, tombstones: Sequence[Tombstone]) -> None:
+    async with open_restore_client(config) as restore:
+        for tombstone in tombstones:
+            await restore.restore_tombstone(infer_ends_credentials(tombstone))
+
+
 async def _restore_entries(
     client: Client,
     config: ClientConfig,
@@ -121,8 +127,7 @@ async def _restore_entries(
         await restore.begin_restore(min_first_version)
         for credential in credentials:
             await restore.restore_credential(credential)
-        for tombstone in tombstones:
-            await restore.restore_tombstone(infer_ends_credentials(tombstone))
+        await _restore_tombstones(config, tombstones)
         for entry in entries:
             part_type = entry.part_type
             await restore.restore_part_type(part_type, awaits_head=entry.digest is not None)
@@ -248,6 +253,12 @@ def _select_credentials(
     return [c for c in credentials.values() if c.revoked or keep_credentials]
 
 
+def _select_successor_ids(index: BackupIndex, skipped: Sequence[str]) -> list[str]:
+    """Return the values of --skip that are IDs of a reused name, and that `index` lacks."""
+    stored_ids = {e.part_type.part_type_id for e in (*index.entries, *index.deleted_entries)}
+    return [item for item in skipped if get_part_type_name(item) != item and item not in stored_ids]
+
+
 def run_restore_command(
     directory: BackupArgument,
     keep_credentials: Annotated[
@@ -263,7 +274,8 @@ def run_restore_command(
         typer.Option(help="ID of a deleted part type that the backup still keeps. Repeatable."),
     ] = None,
     skip: Annotated[
-        list[str] | None, typer.Option(help="Name of a part type to leave out. Repeatable.")
+        list[str] | None,
+        typer.Option(help="Name of a part type, or ID of its successor, to leave out. Repeatable."),
     ] = None,
     old_data_directory: Annotated[
         list[Path] | None,
@@ -276,12 +288,16 @@ def run_restore_command(
     read_backup_index(directory)  # raises before a lock file is created in a mistyped directory
     with lock_backup(directory, is_shared=True), open_client(config) as client:
         stored_index = read_index_with_warning(directory)
-        index = undelete_entries(stored_index, undelete or (), skip or ())
+        successor_ids = (
+            _select_successor_ids(stored_index, skip or ()) if old_data_directory else []
+        )
+        skipped_names = [item for item in skip or () if item not in successor_ids]
+        index = undelete_entries(stored_index, undelete or (), skipped_names)
         undeleted_entries = [e for e in index.entries if e not in stored_index.entries]
         skipped_ids = [
             e.part_type.part_type_id for e in stored_index.entries if e not in index.entries
         ]
-        index = add_old_removals(index, old_data_directory or (), skipped_ids)
+        index = add_old_removals(index, old_data_directory or (), skipped_ids + successor_ids)
         identity = client.fetch_cluster_identity()
         if index.cluster and index.cluster.cluster_id == identity.cluster_id:
             raise ConflictError(f"the cluster is not empty: {directory} is its own backup")
@@ -315,6 +331,8 @@ def run_restore_command(
                     _compute_first_version(directory, stored_index, index),
                 )
             )
+        else:  # The earlier run may have lacked an --old-data-directory.
+            run_coroutine(_restore_tombstones(settings, index.tombstones))
         for entry in index.entries:  # No station resends before the next step.
             _repeat_removals(client, settings, entry)
         run_coroutine(_record_ancestors(settings, index))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from refbank.banks.backup import BackupEntry, BackupIndex
 from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
-from refbank.errors import InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.ledger import PendingRemovals, Retraction, Withdrawal
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
@@ -103,17 +103,18 @@ def add_old_removals(
     tombstones |= {item.part_type_id: item for item in index.tombstones}
     restored_ids = {entry.part_type.part_type_id for entry in index.entries}
     entries = {entry.part_type.name: entry for entry in index.entries}
-    for catalog in catalogs.values():
+    for path, catalog in catalogs.items():
         for name, part_type in catalog.part_types.items():
             if (part_type_id := part_type.part_type_id) in (*tombstones, *skipped_ids):
                 continue
-            entries.setdefault(name, BackupEntry(part_type=part_type, version=0, digest=None))
-            if entries[name].part_type.part_type_id != part_type_id:
-                logger.warning(
-                    "part_type_id=%r has reused a name of the backup, so its removals are not "
-                    "kept; to continue it instead, restore with --skip %s",
-                    part_type_id,
-                    name,
+            entry = BackupEntry(part_type=part_type, version=0, digest=None)
+            kept_id = entries.setdefault(name, entry).part_type.part_type_id
+            if kept_id != part_type_id and _add_removals(entry, catalog, path) != entry:
+                raise ConflictError(
+                    f"part_type_id={part_type_id!r} in {path} has removals, but the restore would "
+                    f"give its name to part_type_id={kept_id!r}; to continue the former, pass "
+                    f"--skip {name}; to restore the latter without those removals, pass "
+                    f"--skip {part_type_id}"
                 )
     for path, catalog in catalogs.items():
         entries = {name: _add_removals(entry, catalog, path) for name, entry in entries.items()}
